@@ -11,6 +11,7 @@ import io.spotline.system.jobs.NamedFilesJob;
 import io.spotline.system.jobs.ShellPipeJob;
 import io.spotline.testbed.store.FaultRule;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +95,28 @@ class RunCleanupIT extends WorkerFaultFixture {
     }
 
     @Test
+    void repeatsAnInterruptedJobWhoseOutputParentWasDeleted() throws Exception {
+        startCluster();
+        String state = "--state-directory=" + directory.resolve("state");
+        Path output = directory.resolve("results/first");
+        Launcher.RunningCommand run =
+                startRunWithOutput(
+                        output.toString(), "touch \"$0/started\"; exec sleep 600", state);
+        try {
+            waitUntil("the command runs", () -> Files.exists(getControlFile("started")));
+        } finally {
+            run.process().destroy();
+        }
+        run.awaitResult();
+        LocalFiles.deleteTree(directory.resolve("results"));
+
+        startRunWithOutput(output.toString(), "cat", state).awaitResult().expectExitCode(0);
+
+        assertThat(directory.resolve("results").toFile().list()).containsExactly("first");
+        assertThat(output.resolve("_manifest.json")).exists();
+    }
+
+    @Test
     void continuesAStateDirectoryWithoutADecisionLog() throws Exception {
         startCluster();
         String state = "--state-directory=" + directory.resolve("state");
@@ -115,6 +138,11 @@ class RunCleanupIT extends WorkerFaultFixture {
     }
 
     private Launcher.RunningCommand startRun(String script, String... options) throws Exception {
+        return startRunWithOutput(OUTPUT_URI, script, options);
+    }
+
+    private Launcher.RunningCommand startRunWithOutput(
+            String output, String script, String... options) throws Exception {
         Launcher launcher = new Launcher(directory);
         cluster.getStoreVariables().forEach(launcher::setVariable);
         return launcher.startCommand(
@@ -126,7 +154,7 @@ class RunCleanupIT extends WorkerFaultFixture {
                                         "--arg=count=2",
                                         "--arg=script=" + script,
                                         "--arg=control=" + getControlFile(""),
-                                        "--output=" + OUTPUT_URI,
+                                        "--output=" + output,
                                         "--workers=2",
                                         "--worker-memory=512m",
                                         "--timeout=120s"),

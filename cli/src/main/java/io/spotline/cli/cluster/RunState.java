@@ -5,10 +5,12 @@ import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.coordinator.Coordinator;
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.RetainedJobReport;
 import io.spotline.storage.LocalFiles;
+import io.spotline.storage.OutputMarker;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -63,7 +65,22 @@ public final class RunState implements AutoCloseable {
         for (JobReport job : client.listJobs().getJobsList()) {
             if (!JobStates.isTerminal(job.getState())
                     && !job.getState().equals(JobStates.COMMITTING)) {
+                restoreOutputMarker(job);
                 client.cancelJob(job.getJobId());
+            }
+        }
+    }
+
+    /**
+     * Without the marker, a recovered group waits for the output's volume, on which another
+     * execution of the job could have published. The lock excludes such an execution.
+     */
+    private static void restoreOutputMarker(JobReport job) throws IOException {
+        if (!StorageUris.isS3Uri(job.getOutputUri())) {
+            OutputMarker marker =
+                    new OutputMarker(job.getOutputUri(), Identifiers.parseId(job.getJobId()));
+            if (!marker.isVolumeMarked()) {
+                marker.createMarker();
             }
         }
     }
