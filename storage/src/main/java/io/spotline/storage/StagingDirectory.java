@@ -25,6 +25,7 @@ final class StagingDirectory implements AutoCloseable {
     private static final int MODE_BITS = 07777;
     private static final int OWNER_BITS = 0700;
     private static final int GROUP_BITS = 02070;
+    private static final int OTHER_BITS = 0007;
 
     private final Path root;
     private final OutputManifest manifest;
@@ -53,8 +54,8 @@ final class StagingDirectory implements AutoCloseable {
 
     /**
      * Creates {@code target} with the permissions of the directory {@code source}, if that exists,
-     * and full access for its owner. If this user cannot assign that group, the group gets no
-     * access.
+     * and full access for its owner. If this user cannot assign that group, its own group gets no
+     * more access than all users have.
      */
     static void createDirectoryLike(Path source, Path target) throws IOException {
         LocalFiles.createDirectories(LocalFiles.getParent(target));
@@ -72,7 +73,7 @@ final class StagingDirectory implements AutoCloseable {
                 Files.setAttribute(target, "unix:gid", groupId);
             }
         } catch (FileSystemException _) {
-            mode &= ~GROUP_BITS;
+            mode &= ~GROUP_BITS | ((mode & OTHER_BITS) << 3);
         }
         if (((int) Files.getAttribute(target, "unix:mode") & MODE_BITS) != mode) {
             Files.setAttribute(target, "unix:mode", mode);
