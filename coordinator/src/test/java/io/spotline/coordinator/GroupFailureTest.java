@@ -23,7 +23,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -241,6 +243,42 @@ class GroupFailureTest {
         Path descriptor = directory.resolve("store/groups/1/descriptor");
         waitUntil("the new group is created", () -> Files.exists(descriptor));
         assertThat(descriptor).content(StandardCharsets.ISO_8859_1).contains(address.toString());
+    }
+
+    @Test
+    void leavesTheNewEpochToAResizedGroupWithSomeOldAddresses() throws Exception {
+        group.submitJob("output");
+        group.stopMember(leader);
+        group.stopMember(follower);
+        Coordinator.recoverGroup(group.getStoreUri());
+        List<CoordinatorAddress> newAddresses = new ArrayList<>(group.addresses);
+        CoordinatorAddress addedAddress = TestGroup.findFreeAddress();
+        newAddresses.set(follower, addedAddress);
+        IntFunction<CoordinatorConfig> createConfig =
+                index ->
+                        CoordinatorConfig.createDefault(
+                                newAddresses.get(index),
+                                newAddresses,
+                                directory.resolve("resized-" + index),
+                                group.getStoreUri(),
+                                group.credentials.getDirectory());
+        Path descriptor = directory.resolve("store/groups/1/descriptor");
+
+        group.startMember(leader, createConfig.apply(leader));
+        waitUntil(
+                "the survivor discards its member",
+                () ->
+                        group.getHealth(otherFollower).getCoordinatorId().isEmpty()
+                                || Files.exists(descriptor));
+        // Several checks of both supervisors.
+        Thread.sleep(1000);
+        assertThat(descriptor).doesNotExist();
+
+        group.startMember(follower, createConfig.apply(follower));
+        waitUntil("the new group is created", () -> Files.exists(descriptor));
+        assertThat(descriptor)
+                .content(StandardCharsets.ISO_8859_1)
+                .contains(addedAddress.toString());
     }
 
     @Test

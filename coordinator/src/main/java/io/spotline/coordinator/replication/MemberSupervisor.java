@@ -356,12 +356,21 @@ public final class MemberSupervisor {
     }
 
     /**
-     * A minority of the fenced group must not take the new epoch from a group at other addresses.
+     * A minority of the fenced group must not take the new epoch from a group with another list of
+     * addresses, which can include some of the old ones.
      */
     private boolean lacksQuorumForRecoveredGroup() throws IOException {
         return registry.readGroupEpoch() > 0
                 && registry.findCurrentGroup().isEmpty()
-                && readPeerStatuses(addresses).size() + 1 <= addresses.size() / 2;
+                && readPeerStatuses(addresses).stream()
+                                .filter(peer -> peer.getGroupAddressesList().equals(addresses))
+                                .count()
+                        < addresses.size() / 2;
+    }
+
+    /** Returns the configured addresses of the group, sorted. */
+    public List<String> getAddresses() {
+        return addresses;
     }
 
     /** An unmounted store looks like a new one, but a peer that is a member has used it. */
