@@ -1,9 +1,12 @@
 # old_named_tsv_with_nul_is_refused
 
-- **Trigger:** A job reads a named text or TSV file that 0.3.0 wrote.
-- **Symptom:** A file with a NUL in its first 265 bytes is refused as binary, although 0.3.0 read it. As in 0.3.0, a leading U+FEFF and trailing empty lines are dropped.
-- **Cause:** `TsvFormat.openLines` no longer exempts a committed file with a header, and the manifests of 0.3.0 lack the `text` field.
-- **Fix:** No fix was tried.
-- **Test:** `ExactRecordsTest.readsAnEarlyNulOfANamedTsvFileOfAnEarlierRelease`, marked as expected to fail.
+- **Symptom:** A named text or TSV file that 0.3.0 wrote was refused as binary if it had a NUL in its first 265 bytes, although 0.3.0 read it.
+- **Cause:** Only a file whose manifest entry has `text` was exempt from the check for NUL, and the manifests of 0.3.0 lack that field.
+- **Fix:** A named file without that field gets the checks of 0.3.0: all signatures but NUL.
+- **Cost:** The field `may_be_text` in a job's splits, and an overload of `LineReader.open`.
+- **Open:** As in 0.3.0, such a file loses a leading U+FEFF and trailing empty lines. Its manifest does not distinguish `writeText` from `writeBytes`, for which that is correct.
+  A guess from the extension would add empty records to a tool's report that was written with `writeBytes(".txt", ...)`.
+- **Test:** `ExactRecordsTest.readsAnEarlyNulOfANamedTsvFileOfAnEarlierRelease`. Its manifest had `text=false`, which 0.3.0 never wrote; it now has that release's format, and three readers.
+  `readsEveryLineOfANamedTextFileOfAnEarlierRelease` is expected to fail.
 
-Found by an independent tester (a model) of outputs. Open.
+Found by an independent tester (a model) of outputs. Partly fixed.

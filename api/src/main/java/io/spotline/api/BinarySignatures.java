@@ -19,6 +19,11 @@ public final class BinarySignatures {
     private static final String EXTRACT = "extract its files";
     private static final String RECOMPRESS = "recompress it with bgzip, gzip or zstd";
     private static final String CONVERT = "convert it to text";
+    private static final Signature NUL_SIGNATURE =
+            new Signature(
+                    "UTF-16, zero-filled or binary (it has NUL bytes)",
+                    ".*?\\x00",
+                    "convert it to UTF-8, or copy it again");
     private static final List<Signature> SIGNATURES =
             List.of(
                     new Signature("a tar archive", ".{257}ustar(  )?\\x00", EXTRACT),
@@ -41,10 +46,7 @@ public final class BinarySignatures {
                     new Signature("a BAM or tabix index", "(BAI|TBI|CSI)\\x01", "narrow the glob"),
                     new Signature("Parquet", "PAR1\\x15", CONVERT),
                     new Signature("Avro", "Obj\\x01", CONVERT),
-                    new Signature(
-                            "UTF-16, zero-filled or binary (it has NUL bytes)",
-                            ".*?\\x00",
-                            "convert it to UTF-8, or copy it again"));
+                    NUL_SIGNATURE);
 
     private BinarySignatures() {}
 
@@ -55,9 +57,14 @@ public final class BinarySignatures {
      * @param length at least {@link #PREFIX_BYTES}, unless the content is shorter
      */
     public static void rejectBinaryContent(byte[] prefix, int length) {
+        rejectBinaryContent(prefix, length, /* acceptsNul= */ false);
+    }
+
+    static void rejectBinaryContent(byte[] prefix, int length, boolean acceptsNul) {
         String text = new String(prefix, 0, Math.min(length, PREFIX_BYTES), ISO_8859_1);
         for (Signature signature : SIGNATURES) {
-            if (signature.pattern().matcher(text).lookingAt()) {
+            if (!(acceptsNul && signature.equals(NUL_SIGNATURE))
+                    && signature.pattern().matcher(text).lookingAt()) {
                 throw new MalformedRecordException(
                         "the file is %s, not text; %s"
                                 .formatted(signature.formatName(), signature.advice()));

@@ -32,6 +32,7 @@ public final class LineReader implements Closeable {
     private final FileSplit split;
     private final SplitInputStream input;
     private final boolean isFirstSplit;
+    private final boolean acceptsNul;
     private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
     private long bufferOffset;
     private int position;
@@ -43,8 +44,9 @@ public final class LineReader implements Closeable {
     private long splitLength;
     private boolean isFileStartChecked;
 
-    private LineReader(FileSplit split) throws IOException {
+    private LineReader(FileSplit split, boolean acceptsNul) throws IOException {
         this.split = split;
+        this.acceptsNul = acceptsNul;
         this.input = split.openContent();
         this.isFirstSplit = split.isFirst();
         this.isFileStartChecked = isFirstSplit;
@@ -56,7 +58,12 @@ public final class LineReader implements Closeable {
      * {@link BinarySignatures} recognizes is a {@link MalformedRecordException}.
      */
     public static LineReader open(FileSplit split) throws IOException {
-        LineReader reader = new LineReader(split);
+        return open(split, /* acceptsNul= */ false);
+    }
+
+    /** With {@code acceptsNul=true}, NUL bytes alone do not identify a binary file. */
+    public static LineReader open(FileSplit split, boolean acceptsNul) throws IOException {
+        LineReader reader = new LineReader(split, acceptsNul);
         try {
             if (split.isFirst()) {
                 reader.rejectBinaryFile();
@@ -77,7 +84,8 @@ public final class LineReader implements Closeable {
      * recognized, and a leading U+FEFF is kept.
      */
     public static LineReader openVerbatim(FileSplit split) throws IOException {
-        LineReader reader = split.isFirst() ? new LineReader(split) : open(split);
+        LineReader reader =
+                split.isFirst() ? new LineReader(split, /* acceptsNul= */ true) : open(split);
         reader.isFileStartChecked = true;
         return reader;
     }
@@ -276,7 +284,7 @@ public final class LineReader implements Closeable {
             // Any split of a binary file can fail first, but only its start identifies the format.
             isFileStartChecked = true;
             try {
-                open(split.getWholeFile()).close();
+                open(split.getWholeFile(), acceptsNul).close();
             } catch (MalformedRecordException exception) {
                 return exception;
             } catch (IOException exception) {
@@ -311,7 +319,7 @@ public final class LineReader implements Closeable {
         while (hasInput && limit < BinarySignatures.PREFIX_BYTES) {
             hasInput = fillBuffer();
         }
-        BinarySignatures.rejectBinaryContent(buffer, limit);
+        BinarySignatures.rejectBinaryContent(buffer, limit, acceptsNul);
     }
 
     private void skipByteOrderMark() {

@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -654,15 +655,58 @@ class ExactRecordsTest {
     }
 
     @Test
-    @ExpectedToFail("A named file skips the binary check only if its manifest entry has text=true")
     void readsAnEarlyNulOfANamedTsvFileOfAnEarlierRelease() throws Exception {
         OutputOptions options = OutputOptions.DEFAULT.withHeader("text");
         Path output =
                 runJob(pipeline -> createCells(pipeline, "a\0").toFile("a").writeTsv(options));
-        // Like a manifest of 0.3.0, this one does not mark the file as text.
-        writeManifest(output, "a");
+        writeLegacyManifest(output, "a/a.tsv");
 
         assertThat(readCellsWithHeader(output + "/a/*")).containsExactly("a\0");
+        assertThat(readCells(output.resolve("a"))).containsExactly("text", "a\0");
+        assertThat(readRecords(pipeline -> pipeline.readText(output + "/a/*")))
+                .containsExactly("text", "a\0");
+    }
+
+    @Test
+    void refusesABinaryNamedFileOfAnEarlierRelease() throws Exception {
+        Path output =
+                runJob(
+                        pipeline ->
+                                createCells(pipeline, "BAM\1\0")
+                                        .toFile("a")
+                                        .writeBytes(
+                                                ".bam", cell -> cell.text().getBytes(ISO_8859_1)));
+        writeLegacyManifest(output, "a/a.bam");
+
+        assertThatThrownBy(() -> readRecords(pipeline -> pipeline.readText(output + "/a/*")))
+                .hasMessageContaining("the file is BAM");
+    }
+
+    @Test
+    @ExpectedToFail("A manifest of 0.3.0 does not distinguish writeText from writeBytes")
+    void readsEveryLineOfANamedTextFileOfAnEarlierRelease() throws Exception {
+        String[] lines = {"\uFEFFa", ""};
+        Path output =
+                runJob(pipeline -> createCells(pipeline, lines).toFile("a").writeText(Cell::text));
+        writeLegacyManifest(output, "a/a.txt");
+
+        assertThat(readRecords(pipeline -> pipeline.readText(output + "/a/*")))
+                .containsExactly(lines);
+    }
+
+    /** Lists the named file {@code path} of the output "a" as release 0.3.0 did, without "text". */
+    private static void writeLegacyManifest(Path outputDirectory, String path) throws IOException {
+        byte[] content = Files.readAllBytes(outputDirectory.resolve(path));
+        CRC32C crc = new CRC32C();
+        crc.update(content);
+        Files.writeString(
+                outputDirectory.resolve("_manifest.json"),
+                """
+                {"format": "spotline-output", "version": 2, "jobId": "0000000000000001",
+                 "commitId": "0000000000000002", "outputs": ["a"],
+                 "files": [{"path": "%s", "object": "%s", "length": %d, "crc32c": "%08x"}]}
+                """
+                        .formatted(path, path, content.length, crc.getValue()));
     }
 
     @Test

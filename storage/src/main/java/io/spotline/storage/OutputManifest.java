@@ -80,6 +80,11 @@ public record OutputManifest(
             return text != null ? text : isPart && !path.endsWith(".parquet");
         }
 
+        /** Returns whether this is a named file whose release did not record {@code text}. */
+        public boolean mayBeText() {
+            return text == null && xxh3 == null && !isText();
+        }
+
         /** Returns the same file at another {@code object}. */
         Entry withObject(String object) {
             return new Entry(path, object, length, xxh3, crc32c, text);

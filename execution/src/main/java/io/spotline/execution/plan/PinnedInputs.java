@@ -176,7 +176,8 @@ public final class PinnedInputs {
                                 PinnedFile.newBuilder()
                                         .setUri(object.logicalUri())
                                         .setIsCommitted(splits.get(index).getIsCommitted())
-                                        .setIsText(splits.get(index).getIsText());
+                                        .setIsText(splits.get(index).getIsText())
+                                        .setMayBeText(splits.get(index).getMayBeText());
                         if (splits.get(index).hasTsvColumns()) {
                             file.setTsvColumns(splits.get(index).getTsvColumns());
                         }

@@ -63,7 +63,8 @@ public final class CommittedInputs {
                             file -> {
                                 split.setIsCommitted(true)
                                         .setDigest(file.entry().getDigest())
-                                        .setIsText(file.entry().isText());
+                                        .setIsText(file.entry().isText())
+                                        .setMayBeText(file.entry().mayBeText());
                                 file.tsvValues()
                                         .map(CommittedInputs::convertToColumns)
                                         .ifPresent(split::setTsvColumns);

@@ -126,6 +126,7 @@ public final class SourceReader {
                                                 .setTsvColumns(file.getTsvColumns())
                                                 .setIsCommitted(file.getIsCommitted())
                                                 .setIsText(file.getIsText())
+                                                .setMayBeText(file.getMayBeText())
                                                 .build())
                         .toList();
         List<InputSplit> laterObjects = new ArrayList<>(splits);

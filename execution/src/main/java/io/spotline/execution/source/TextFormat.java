@@ -25,8 +25,7 @@ public final class TextFormat implements InputFormat<String> {
     @Override
     public void readRecords(FileSplit split, Emitter<String> output) throws IOException {
         boolean isVerbatim = WrittenColumns.isWrittenText(split);
-        try (LineReader lines =
-                isVerbatim ? LineReader.openVerbatim(split) : LineReader.open(split)) {
+        try (LineReader lines = WrittenColumns.openLines(split)) {
             long emptyLineCount = 0;
             while (lines.readLine()) {
                 if (lines.getLength() == 0 && !isVerbatim) {

@@ -55,7 +55,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
     @Override
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
         boolean isDescribed = WrittenColumns.isDescribed(split);
-        try (LineReader lines = openLines(split)) {
+        try (LineReader lines = WrittenColumns.openLines(split)) {
             List<String> columnNames = parser.getComponentNames();
             int[] fieldIndexes = IntStream.range(0, columnNames.size()).toArray();
             if (hasHeader) {
@@ -113,12 +113,6 @@ public final class TsvFormat<T> implements InputFormat<T> {
         }
     }
 
-    private static LineReader openLines(FileSplit split) throws IOException {
-        return WrittenColumns.isWrittenText(split)
-                ? LineReader.openVerbatim(split)
-                : LineReader.open(split);
-    }
-
     /** Returns the number of fields, or 0 at the end of the split. */
     private static int readRow(LineReader lines, TabFields fields, boolean keepsBlankLines)
             throws IOException {
@@ -171,7 +165,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
     }
 
     private List<String> readHeader(FileSplit split) throws IOException {
-        try (LineReader lines = openLines(split.getWholeFile())) {
+        try (LineReader lines = WrittenColumns.openLines(split.getWholeFile())) {
             return readHeader(lines);
         }
     }

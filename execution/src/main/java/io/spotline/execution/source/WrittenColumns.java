@@ -1,10 +1,12 @@
 package io.spotline.execution.source;
 
 import io.spotline.api.FileSplit;
+import io.spotline.api.LineReader;
 import io.spotline.api.TabFields;
 import io.spotline.api.TsvOptions;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.TsvColumns;
+import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.util.BitSet;
 import java.util.Optional;
@@ -56,6 +58,13 @@ final class WrittenColumns {
      */
     static boolean isWrittenText(FileSplit split) {
         return getObject(split).getIsText();
+    }
+
+    /** Applies only those checks for binary content that the manifest leaves in doubt. */
+    static LineReader openLines(FileSplit split) throws IOException {
+        return isWrittenText(split)
+                ? LineReader.openVerbatim(split)
+                : LineReader.open(split, /* acceptsNul= */ getObject(split).getMayBeText());
     }
 
     /** Returns whether the manifest describes the columns, so that each line is a written row. */
