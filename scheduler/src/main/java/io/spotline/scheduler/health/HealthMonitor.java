@@ -60,6 +60,9 @@ public final class HealthMonitor {
      */
     private static final long NETWORK_OUTAGE_TIMEOUT_MICROS = 60_000_000;
 
+    /** Longer than the interval between the reports of an outage that continues. */
+    private static final long MAX_OUTAGE_GAP_MICROS = 20_000_000;
+
     private static final int JOB_QUARANTINE_THRESHOLD = 2;
 
     private static final String STORE_REASON =
@@ -136,7 +139,7 @@ public final class HealthMonitor {
             if (report.getIsSlow()) {
                 slowLinks.addReport(link, outbox.getNowMicros());
             }
-            if (report.getIsSlow() && isNetworkSlow) {
+            if (report.getIsSlow() && (isNetworkSlow || !slowLinks.isComparable(link))) {
                 links.removeLink(link);
             } else {
                 links.addReport(link, report, outbox.getNowMicros());
@@ -240,7 +243,8 @@ public final class HealthMonitor {
             startQuarantine(worker, WorkerHealth.UNREACHABLE, reason, listener);
         }
         Outlier outlier = links.findOutlier(fleet.getWorkerCount(), outbox.getNowMicros());
-        if (outlier != null && canDrainWorker(outlier.worker())) {
+        // A slow network also makes links time out, and its slow ones are not in the comparison.
+        if (outlier != null && !isNetworkSlow && canDrainWorker(outlier.worker())) {
             String reason = "its links to " + outlier.failedLinkCount() + " peers are broken";
             startQuarantine(outlier.worker(), WorkerHealth.BROKEN_LINKS, reason, listener);
         }
@@ -261,8 +265,12 @@ public final class HealthMonitor {
         if (nowMicros >= networkOutageExpiryMicros) {
             networkOutageStartMicros = nowMicros;
         }
-        networkOutageExpiryMicros = nowMicros + 2 * NETWORK_OUTAGE_TIMEOUT_MICROS;
-        return nowMicros - networkOutageStartMicros < NETWORK_OUTAGE_TIMEOUT_MICROS;
+        boolean isPostponed = nowMicros - networkOutageStartMicros < NETWORK_OUTAGE_TIMEOUT_MICROS;
+        // After the verdicts, the outage has no reports until their quarantines have ended.
+        networkOutageExpiryMicros =
+                nowMicros
+                        + (isPostponed ? MAX_OUTAGE_GAP_MICROS : 2 * NETWORK_OUTAGE_TIMEOUT_MICROS);
+        return isPostponed;
     }
 
     private void reviewStoreAccess(Listener listener) {

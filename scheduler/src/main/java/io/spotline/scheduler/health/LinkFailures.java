@@ -46,7 +46,7 @@ final class LinkFailures {
 
     record Outlier(WorkerState worker, int failedLinkCount) {}
 
-    private record Period(long firstReportMicros, long lastReportMicros) {}
+    record Period(long firstReportMicros, long lastReportMicros) {}
 
     /** The links on which no route has delivered a response since the first report. */
     private final Map<Link, Period> outagesByLink = new LinkedHashMap<>();
@@ -67,7 +67,7 @@ final class LinkFailures {
         }
     }
 
-    private static void extendPeriod(Map<Link, Period> periodsByLink, Link link, long nowMicros) {
+    static void extendPeriod(Map<Link, Period> periodsByLink, Link link, long nowMicros) {
         periodsByLink.merge(
                 link,
                 new Period(nowMicros, nowMicros),

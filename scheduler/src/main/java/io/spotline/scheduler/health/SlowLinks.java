@@ -1,6 +1,7 @@
 package io.spotline.scheduler.health;
 
 import io.spotline.scheduler.health.LinkFailures.Link;
+import io.spotline.scheduler.health.LinkFailures.Period;
 import io.spotline.scheduler.state.WorkerState;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,21 +13,37 @@ final class SlowLinks {
      */
     private static final long EXPIRY_MICROS = 120_000_000;
 
-    private final Map<Link, Long> reportMicrosByLink = new LinkedHashMap<>();
+    /**
+     * A burst into its socket buffers excuses a holder for this long, so the other links of a slow
+     * network can be added this much later than the first.
+     */
+    private static final long COMPARISON_DELAY_MICROS = TrafficPeaks.MAX_REPORT_AGE_MICROS;
+
+    private final Map<Link, Period> periodsByLink = new LinkedHashMap<>();
 
     void addReport(Link link, long nowMicros) {
-        reportMicrosByLink.put(link, nowMicros);
+        LinkFailures.extendPeriod(periodsByLink, link, nowMicros);
+    }
+
+    /** Returns whether the reports of {@code link} span enough time to compare it with others. */
+    boolean isComparable(Link link) {
+        Period period = periodsByLink.get(link);
+        return period != null
+                && period.lastReportMicros() - period.firstReportMicros()
+                        >= COMPARISON_DELAY_MICROS;
     }
 
     void removeExpiredReports(long nowMicros) {
-        reportMicrosByLink.values().removeIf(micros -> nowMicros - micros > EXPIRY_MICROS);
+        periodsByLink
+                .values()
+                .removeIf(period -> nowMicros - period.lastReportMicros() > EXPIRY_MICROS);
     }
 
     void removeWorker(WorkerState worker) {
-        reportMicrosByLink.keySet().removeIf(link -> link.includes(worker));
+        periodsByLink.keySet().removeIf(link -> link.includes(worker));
     }
 
     boolean isConfinedToWorkers(int workerCount) {
-        return LinkFailures.areConfinedToWorkers(reportMicrosByLink.keySet(), workerCount);
+        return LinkFailures.areConfinedToWorkers(periodsByLink.keySet(), workerCount);
     }
 }

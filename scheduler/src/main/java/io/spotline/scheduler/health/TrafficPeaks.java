@@ -14,7 +14,7 @@ final class TrafficPeaks {
     /** Per report, which covers 2 s, and per server thread, of which 4 slots have one. */
     private static final long MIN_CPU_MICROS = 600_000;
 
-    private static final long MAX_REPORT_AGE_MICROS = 6_000_000;
+    static final long MAX_REPORT_AGE_MICROS = 6_000_000;
 
     /** Longer traffic is the job's normal load, which must not hide a broken link. */
     private static final long MAX_PEAK_MICROS = 40_000_000;

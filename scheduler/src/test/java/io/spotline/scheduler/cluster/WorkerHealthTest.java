@@ -27,7 +27,6 @@ import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerHealthTest {
     private static final int WORKER_COUNT = 8;
@@ -238,8 +237,12 @@ class WorkerHealthTest {
 
     /** Reports slow links for 20 s, and returns the workers that were quarantined meanwhile. */
     private Set<Long> reportSlowLinks(BiPredicate<Long, Long> isSlowLink) {
+        return reportSlowLinks(isSlowLink, 20);
+    }
+
+    private Set<Long> reportSlowLinks(BiPredicate<Long, Long> isSlowLink, int seconds) {
         Set<Long> quarantinedIds = new HashSet<>();
-        for (int second = 0; second < 20; second++) {
+        for (int second = 0; second < seconds; second++) {
             for (long readerId = 1; readerId <= WORKER_COUNT; readerId++) {
                 for (long holderId = 1; holderId <= WORKER_COUNT; holderId++) {
                     if (readerId != holderId && isSlowLink.test(readerId, holderId)) {
@@ -282,7 +285,6 @@ class WorkerHealthTest {
     }
 
     @Test
-    @ExpectedToFail("The healthy interval between two outages counts towards their duration")
     void keepsTheFleetDuringASecondShortOutageWithinTwoMinutes() {
         reportOutageOfAllLinks(25);
         for (int second = 0; second < 60; second++) {
@@ -291,6 +293,24 @@ class WorkerHealthTest {
         reportOutageOfAllLinks(25);
 
         assertThat(listQuarantinedIds()).isEmpty();
+    }
+
+    @Test
+    void keepsTheFleetDuringASeriesOfShortOutages() {
+        for (int round = 0; round < 6; round++) {
+            reportOutageOfAllLinks(25);
+            assertThat(listQuarantinedIds()).isEmpty();
+            for (int second = 0; second < 20; second++) {
+                cluster.advanceTime(1_000_000);
+            }
+        }
+    }
+
+    @Test
+    void repeatsTheVerdictsOfALongOutageWithoutAnotherDelay() {
+        reportOutageOfAllLinks(115);
+
+        assertThat(listQuarantinedIds()).hasSize(WORKER_COUNT - 1);
     }
 
     @Test
@@ -303,6 +323,30 @@ class WorkerHealthTest {
     @Test
     void keepsAFleetWhoseLinksAreAllSlow() {
         assertThat(reportSlowLinks((_, _) -> true)).isEmpty();
+    }
+
+    @Test
+    void keepsASmallSlowFleetWhoseHoldersEndTheirInitialBurstsInTurn() {
+        LongStream.rangeClosed(5, WORKER_COUNT).forEach(cluster::removeWorker);
+        WorkerEvent.Builder burst = WorkerEvent.newBuilder();
+        burst.getNetworkUsageBuilder().setByteCount(1 << 20);
+
+        for (long holderId = 1; holderId <= 4; holderId++) {
+            cluster.reportEvent(holderId, burst);
+            cluster.advanceTime(1_000_000);
+        }
+
+        assertThat(reportSlowLinks((_, _) -> true, 80)).isEmpty();
+    }
+
+    @Test
+    void keepsAWorkerWhoseLinksTimeOutOnASlowNetwork() {
+        reportSlowLinks((_, _) -> true);
+
+        LongStream.rangeClosed(2, 4).forEach(readerId -> reportLinkFailure(readerId, 1, true));
+        cluster.advanceTime(1_000_000);
+
+        assertThat(listQuarantinedIds()).isEmpty();
     }
 
     @Test
