@@ -209,10 +209,13 @@ public final class AttemptClassifier {
                 Math.max(
                         stage.results.getMeanTaskMicros(),
                         (double) attempt.task.partition.computeMicros);
-        return elapsedMicros
-                > MIN_STRAGGLER_MICROS
+        double timeoutMicros =
+                MIN_STRAGGLER_MICROS
                         + (isTail
                                 ? STRAGGLER_FACTOR * expectedMicros
                                 : HANGING_FACTOR * stage.results.maxTaskMicros);
+        return elapsedMicros > timeoutMicros
+                && (attempt.range.getFirst() > 0
+                        || elapsedMicros > timeoutMicros * attempt.task.computeReadAmplification());
     }
 }

@@ -3,7 +3,9 @@ package io.spotline.scheduler.state;
 import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.SourceTask;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +79,24 @@ public final class Task {
                                 * stage.demand.coreCount()
                                 * stage.layout.getTaskCount()
                                 / Math.max(1, stage.results.computeMicros));
+    }
+
+    /**
+     * Returns the ratio of the bytes that the task reads to those of its splits. The task of a
+     * committed file's first split verifies the whole file.
+     */
+    public double computeReadAmplification() {
+        if (!stage.plan.hasSource()) {
+            return 1;
+        }
+        SourceTask source = stage.plan.getSource().getTasks(index);
+        double extraBytes = 0;
+        for (InputSplit split : source.getSplitsList()) {
+            if (split.getStartOffset() == 0 && !split.getDigest().isEmpty()) {
+                extraBytes += (double) (split.getObjectLength() - split.getEndOffset());
+            }
+        }
+        return 1 + extraBytes / Math.max(1, StageRun.sumSplitBytes(source));
     }
 
     /** Returns whether one of the attempts has all of its inputs. */

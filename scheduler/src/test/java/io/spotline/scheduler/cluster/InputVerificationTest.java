@@ -8,7 +8,6 @@ import io.spotline.protocol.message.Source;
 import io.spotline.scheduler.PolicyKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The task of a committed file's first split reads the whole file to verify it. */
 class InputVerificationTest {
@@ -17,10 +16,17 @@ class InputVerificationTest {
     private static final long SPLIT_MICROS = 1_000_000;
 
     @Test
-    @ExpectedToFail(
-            value = "The threshold for a second attempt ignores the verified bytes",
-            withExceptions = AssertionError.class)
     void startsNoSecondAttemptDuringVerification() {
+        assertThat(countAttemptsAfter(TASK_COUNT / 2)).isEqualTo(1);
+    }
+
+    @Test
+    void startsASecondAttemptIfTheVerificationIsSlow() {
+        assertThat(countAttemptsAfter(TASK_COUNT)).isEqualTo(2);
+    }
+
+    /** Returns the attempts of the first split after the time of {@code totalSplitCount} splits. */
+    private static int countAttemptsAfter(int totalSplitCount) {
         ScriptedCluster cluster = new ScriptedCluster();
         cluster.addWorker(1, TASK_COUNT / 2);
         cluster.addWorker(2, TASK_COUNT / 2);
@@ -30,11 +36,11 @@ class InputVerificationTest {
                 .filter(lease -> lease.task().getSplits(0).getStartOffset() > 0)
                 .forEach(lease -> cluster.finishTask(lease, 1));
 
-        for (int splitCount = 1; splitCount < TASK_COUNT / 2; splitCount++) {
+        for (int splitCount = 1; splitCount < totalSplitCount; splitCount++) {
             cluster.advanceTime(SPLIT_MICROS);
         }
 
-        assertThat(cluster.leases.size()).isEqualTo(1);
+        return cluster.leases.size();
     }
 
     private static MetadataRecord.Builder createSubmission() {
