@@ -1,9 +1,9 @@
 # evicted_job_waits_for_lower_priority_job
 
-- **Trigger:** A stalled job is evicted for a lower-priority job that lacks disk space.
-- **Symptom:** It waits for the end of that job, even after the cause of its own stall has ended.
-- **Cause:** `DiskArbiter.holdsIdleData` ignores priorities unless the job lacks workers, and `updateResumptionTime` postpones the resumption while the awaited job runs. This is a regression of the eviction of stalled jobs.
-- **Fix:** No fix was tried.
-- **Test:** `StalledJobEvictionTest.resumesAHigherPriorityJobAfterItsStallEnds`, marked as expected to fail.
-
-Found by an independent tester (a model) of stage reuse and eviction. Open.
+- **Found by:** an independent tester (a model) of stage reuse and eviction.
+- **Symptom:** A stalled job was evicted for a lower-priority job that lacked disk space. It waited for the end of that job, even after the cause of its own stall had ended.
+- **Cause:** `DiskArbiter.updateResumptionTime` postponed the resumption while the awaited job ran, at any priority. This was a regression of the eviction of stalled jobs.
+- **Fix:** A job with the higher priority resumes after 60 s, and that time doubles with each such eviction. Only a retry shows whether its stall has ended.
+- **Rejected:** A constant interval, because each retry can evict the other job, which would never finish. Never evicting a higher priority, because one denied output would block all other jobs.
+- **Cost:** While the stall lasts, each retry rebuilds the job's data, and can make the other job rebuild too. A new leader starts again at 60 s.
+- **Tests:** `StalledJobEvictionTest.resumesAHigherPriorityJobAfterItsStallEnds` and `doublesTheSuspensionOfAHigherPriorityJobWithEachEviction`.

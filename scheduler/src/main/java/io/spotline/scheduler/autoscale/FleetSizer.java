@@ -145,7 +145,7 @@ public final class FleetSizer {
                             Math.max(usableWorkerCount, keptCount),
                             requiredWorkerCount,
                             inputPhase != null),
-                    jobsById.values(),
+                    listDemandingJobs(),
                     isWaitingForStore,
                     this::isDispensable);
         } else if (isDemandKnown) {
@@ -158,13 +158,18 @@ public final class FleetSizer {
         }
     }
 
+    private List<JobRun> listDemandingJobs() {
+        return jobsById.values().stream().filter(job -> !job.isEndDelayed).toList();
+    }
+
     /** Also adds the unfinished stages that read the store to {@code readingStages}. */
     private int computeDemand(double nowSeconds, List<StageRun> readingStages) {
         int minCount = config.minWorkerCount();
         long readingJobsWidth = 0;
         long otherTaskCount = 0;
         double frontierBytes = 0;
-        for (JobRun job : jobsById.values()) {
+        List<JobRun> jobs = listDemandingJobs();
+        for (JobRun job : jobs) {
             minCount = Math.max(minCount, job.submission.getOptions().getMinWorkerCount());
             for (StageRun stage : job.frontierStages) {
                 frontierBytes +=
@@ -201,8 +206,7 @@ public final class FleetSizer {
                 otherTaskCount += width;
             }
         }
-        requiredWorkerCount =
-                Math.max(minCount, DiskDemand.countProtectingWorkers(fleet, jobsById.values()));
+        requiredWorkerCount = Math.max(minCount, DiskDemand.countProtectingWorkers(fleet, jobs));
         minCount =
                 Math.max(
                         minCount,
@@ -222,7 +226,7 @@ public final class FleetSizer {
 
     /** Returns the number of workers to add for those that fail every attempt of a job. */
     private long countSubstitutes() {
-        return jobsById.values().stream()
+        return listDemandingJobs().stream()
                 .flatMap(job -> job.failuresByWorker.entrySet().stream())
                 .filter(entry -> entry.getValue().isPersistent())
                 .map(Map.Entry::getKey)
@@ -265,7 +269,7 @@ public final class FleetSizer {
 
     /** Returns false if {@code worker} can hold a command for which other workers are too small. */
     private boolean isDispensable(WorkerState worker) {
-        return jobsById.values().stream()
+        return listDemandingJobs().stream()
                 .flatMap(job -> job.heavyStages.stream())
                 .filter(worker::canHoldTask)
                 .allMatch(

@@ -167,6 +167,7 @@ public final class WorkerRetirement {
     /** Under a policy without copies, the replicator moves no data. */
     private static boolean canOutliveHolder(Partition partition) {
         return partition.stage.job.policy.makesCopies()
+                || partition.stage.job.isEndDelayed
                 || partition.getTargetCopyCount() > 0
                 || partition.countSafeHolders() > 1;
     }

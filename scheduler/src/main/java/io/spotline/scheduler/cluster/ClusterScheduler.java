@@ -136,6 +136,7 @@ public final class ClusterScheduler implements Scheduler {
                 JobRun job = jobsById.get(jobId);
                 if (job != null) {
                     job.setEnding(true);
+                    job.isEndDelayed = true;
                     job.runningStages.stream()
                             .flatMap(stage -> stage.attempts.stream())
                             .toList()
@@ -562,6 +563,7 @@ public final class ClusterScheduler implements Scheduler {
     }
 
     private void runHousekeeping(long nowMicros) {
+        jobsById.values().forEach(job -> job.updateEndDelay(nowMicros));
         components.jvms.reassignWorkers();
         components.health.reviewWorkers(components.lifecycle);
         // An idle fleet shrinks only once it has saved the retained files.
@@ -640,7 +642,11 @@ public final class ClusterScheduler implements Scheduler {
                 outbox.getNowMicros() + scaleInterval(config.accountingIntervalMicros());
         jobsById.values().forEach(components.ledger::updateCounters);
         jobsById.values().stream()
-                .filter(job -> !job.isEnding || job.completionMicros.size() == job.usedStageCount)
+                .filter(
+                        job ->
+                                !job.isEnding
+                                        || job.isEndDelayed
+                                        || job.completionMicros.size() == job.usedStageCount)
                 .forEach(components.accountant::proposeAccounting);
         proposeStatistics();
     }

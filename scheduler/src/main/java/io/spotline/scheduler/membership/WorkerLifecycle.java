@@ -251,6 +251,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
         boolean hasUnrecordedParts =
                 !fleet.getDrainingWorkers().isEmpty()
                         && jobsById.values().stream()
+                                .filter(job -> !job.isEndDelayed)
                                 .flatMap(job -> job.stages.stream())
                                 .anyMatch(
                                         stage ->
@@ -265,6 +266,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
                     && !(worker.isRetiring && hasUnrecordedParts)
                     && !checkpoints.isTransferring(worker)
                     && worker.partitions.stream()
+                            .filter(partition -> !partition.stage.job.isEndDelayed)
                             .allMatch(
                                     partition ->
                                             partition.countSafeHolders()

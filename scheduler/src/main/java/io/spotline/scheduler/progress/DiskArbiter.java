@@ -23,12 +23,14 @@ import java.util.stream.Stream;
 /**
  * Ends the deadlock of jobs that each wait for the disk space of the other's data. The job with the
  * lowest priority, or the youngest, loses its files on the workers and is suspended until the first
- * has ended. A job that is stalled for another cause is evicted before it. The stages of one job
- * take turns in the same way, if they do not fit together.
+ * has ended. A job whose end is delayed, or that is stalled for another cause, is evicted before
+ * it. The stages of one job take turns in the same way, if they do not fit together.
  */
 public final class DiskArbiter {
     /** Evictions, deletions and the running attempts of other jobs get this long to free a disk. */
     private static final long DEADLOCK_TIMEOUT_MICROS = 60_000_000;
+
+    private static final int MAX_DOUBLING_COUNT = 10;
 
     /** Evictions and deletions free a disk within this time. */
     public static final long EVICTION_WAIT_MICROS = 15_000_000;
@@ -72,19 +74,27 @@ public final class DiskArbiter {
                 evictStages(job.stages);
             }
         }
+        // Under routine revocations some worker is always expected.
+        long timeoutMicros =
+                DEADLOCK_TIMEOUT_MICROS
+                        + (expectedWorkers.isMissingWorkerSince(nowMicros)
+                                ? expectedWorkers.getArrivalTimeoutMicros()
+                                : 0);
         List<JobRun> blockedJobs =
                 jobs.stream()
-                        .filter(job -> isStalledOnFullDisks(job, DEADLOCK_TIMEOUT_MICROS))
+                        .filter(job -> isStalledOnFullDisks(job, timeoutMicros))
                         .sorted(Comparator.comparingInt(JobRun::getPriority).reversed())
                         .toList();
-        if (blockedJobs.isEmpty() || expectedWorkers.isMissingWorkerSince(nowMicros)) {
+        if (blockedJobs.isEmpty()) {
             return;
         }
         JobRun firstJob = blockedJobs.getFirst();
         JobRun evictedJob =
                 jobs.stream()
                         .filter(job -> holdsIdleData(job, firstJob))
-                        .min(Comparator.comparingInt(JobRun::getPriority))
+                        .min(
+                                Comparator.<JobRun, Boolean>comparing(job -> !job.isEndDelayed)
+                                        .thenComparingInt(JobRun::getPriority))
                         .orElse(blockedJobs.getLast());
         if (evictedJob != firstJob) {
             blockedJobs.forEach(this::clearFullDisk);
@@ -96,9 +106,14 @@ public final class DiskArbiter {
      * A job that lacks workers keeps its progress, unless {@code blockedJob} has a higher priority.
      */
     private boolean holdsIdleData(JobRun job, JobRun blockedJob) {
-        return isStalledWithoutFullDisk(job)
-                && !job.isEnding
-                && (!outages.affectsJob(job) || job.getPriority() < blockedJob.getPriority())
+        boolean isIdle =
+                job.isEnding
+                        ? job.isEndDelayed
+                        : isStalledWithoutFullDisk(job)
+                                && (!outages.affectsJob(job)
+                                        || job.getPriority() < blockedJob.getPriority());
+        return isIdle
+                && job.awaitedJob == null
                 && job.stages.stream()
                         .flatMap(StageRun::streamFiles)
                         .anyMatch(file -> !file.holders.isEmpty());
@@ -119,19 +134,30 @@ public final class DiskArbiter {
     }
 
     /**
-     * Returns when {@code job} resumes, which each call postpones unless {@code awaitedJob} is
-     * stalled for a cause of its own.
+     * Returns when {@code job} resumes, which each call postpones unless {@code awaitedJob} has a
+     * lower priority, or makes no progress for a cause of its own.
      */
     private long updateResumptionTime(JobRun job, JobRun awaitedJob) {
-        if (!isStalledWithoutFullDisk(awaitedJob) || outages.affectsJob(job)) {
-            job.resumptionMicros = outbox.getNowMicros() + DEADLOCK_TIMEOUT_MICROS;
+        boolean keepsDisks =
+                awaitedJob.getPriority() >= job.getPriority()
+                        && !awaitedJob.isEndDelayed
+                        && !isStalledWithoutFullDisk(awaitedJob);
+        if (keepsDisks || outages.affectsJob(job)) {
+            job.resumptionMicros =
+                    Math.max(job.resumptionMicros, outbox.getNowMicros() + DEADLOCK_TIMEOUT_MICROS);
         }
         return job.resumptionMicros;
     }
 
     private void suspendJob(JobRun job, JobRun awaitedJob) {
+        // Only a retry shows whether the stall of job has ended, and it can evict awaitedJob in
+        // turn. The doubling lets awaitedJob finish between two retries.
+        int doublingCount =
+                job.getPriority() > awaitedJob.getPriority()
+                        ? Math.min(job.priorityInversionCount++, MAX_DOUBLING_COUNT)
+                        : 0;
         job.awaitedJob = awaitedJob;
-        job.resumptionMicros = outbox.getNowMicros() + DEADLOCK_TIMEOUT_MICROS;
+        job.resumptionMicros = outbox.getNowMicros() + (DEADLOCK_TIMEOUT_MICROS << doublingCount);
         outbox.logMessage(
                 job.id, "the disks cannot hold the data of all jobs; evicting this one's");
         evictStages(job.stages);

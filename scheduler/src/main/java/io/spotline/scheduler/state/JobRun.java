@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one job, from its submission to its end. */
 public final class JobRun {
+    /** A commit, failure or cancellation that takes longer counts as delayed. */
+    private static final long END_TIMEOUT_MICROS = 60_000_000;
+
     /** Rebuilds first, then the stages that are farthest from a sink. */
     private static final Comparator<StageRun> URGENCY =
             Comparator.<StageRun, Boolean>comparing(stage -> !stage.isCompleted())
@@ -128,6 +131,15 @@ public final class JobRun {
     /** Whether the commit or a failure has been proposed; no more work is started. */
     public boolean isEnding;
 
+    /**
+     * Whether the end waits for the job's output, possibly without a limit. The job then has no
+     * claim to workers or to disk space.
+     */
+    public boolean isEndDelayed;
+
+    /** When {@link #updateEndDelay} last found that the job was not ending. */
+    private long lastActiveMicros;
+
     public boolean isCommitDecided;
 
     /** Whether the job changes JVM-wide state, or may have caused a crash beside other jobs. */
@@ -154,8 +166,11 @@ public final class JobRun {
     /** The job to which this one has left the disks. Until its end, no work is started. */
     public @Nullable JobRun awaitedJob;
 
-    /** When the job stops waiting for a stalled {@link #awaitedJob}. */
+    /** When the job stops waiting for {@link #awaitedJob}, unless that is postponed. */
     public long resumptionMicros;
+
+    /** How often the job has left the disks to one with a lower priority. */
+    public int priorityInversionCount;
 
     /** Since when the store has refused the object of a file, although it delivers others. */
     public final Map<Partition, Long> unreadableMicrosByFile = new HashMap<>();
@@ -383,5 +398,14 @@ public final class JobRun {
 
     public void setEnding(boolean isEnding) {
         this.isEnding = isEnding;
+        isEndDelayed &= isEnding;
+    }
+
+    public void updateEndDelay(long nowMicros) {
+        if (!isEnding) {
+            lastActiveMicros = nowMicros;
+        } else if (nowMicros - lastActiveMicros > END_TIMEOUT_MICROS) {
+            isEndDelayed = true;
+        }
     }
 }

@@ -381,7 +381,6 @@ class ComputeAccountingTest {
     }
 
     @Test
-    @ExpectedToFail("Accounting skips an ending job with incomplete stages.")
     void continuesAccountingWhileACancellationIsPending() {
         cluster = new ScriptedCluster();
         cluster.addWorker(1, 1);

@@ -15,7 +15,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One job has a completed stage on the disks, and a second job does not fit beside it. */
 class StalledJobEvictionTest {
@@ -65,12 +64,37 @@ class StalledJobEvictionTest {
     }
 
     @Test
-    @ExpectedToFail("The scheduler assumes that an ending job releases its data soon")
     void evictsAJobWhoseCancellationIsPending() {
         startJobs(1, 1);
         cluster.deliverEvent(new SchedulerEvent.CancellationPending(HOLDING_JOB_ID));
 
         failLeases(Map.of(BLOCKED_JOB_ID, fullDisk), 150);
+
+        assertThat(cluster.deletedKeys).map(PartitionKey::getJobId).containsOnly(HOLDING_JOB_ID);
+    }
+
+    @Test
+    void resumesTheEvictedJobIfTheCancellationOfTheOtherIsPending() {
+        startJobs(1, 0);
+        failLeases(Map.of(HOLDING_JOB_ID, fullDisk, BLOCKED_JOB_ID, fullDisk), 70);
+        assertThat(cluster.leases).noneMatch(lease -> getJobId(lease) == BLOCKED_JOB_ID);
+        cluster.deliverEvent(new SchedulerEvent.CancellationPending(HOLDING_JOB_ID));
+
+        failLeases(Map.of(), 70);
+
+        assertThat(cluster.leases).anyMatch(lease -> getJobId(lease) == BLOCKED_JOB_ID);
+    }
+
+    @Test
+    void evictsAJobWhileSomeWorkerIsAlwaysExpected() {
+        startJobs(1, 0);
+
+        for (long workerId = 10; workerId < 20; workerId++) {
+            assertThat(cluster.deletedKeys.isEmpty() || workerId > 18).isTrue();
+            cluster.addWorker(workerId, 1);
+            cluster.removeWorker(workerId);
+            failLeases(Map.of(HOLDING_JOB_ID, denial, BLOCKED_JOB_ID, fullDisk), 60);
+        }
 
         assertThat(cluster.deletedKeys).map(PartitionKey::getJobId).containsOnly(HOLDING_JOB_ID);
     }
@@ -113,7 +137,6 @@ class StalledJobEvictionTest {
     }
 
     @Test
-    @ExpectedToFail("An evicted job stays suspended while the other job runs, at any priority")
     void resumesAHigherPriorityJobAfterItsStallEnds() {
         startJobs(1, -10);
         failLeases(Map.of(HOLDING_JOB_ID, denial, BLOCKED_JOB_ID, fullDisk), 70);
@@ -127,6 +150,36 @@ class StalledJobEvictionTest {
         assertThat(cluster.leases)
                 .map(lease -> lease.task().getKey().getJobId())
                 .contains(HOLDING_JOB_ID);
+    }
+
+    @Test
+    void doublesTheSuspensionOfAHigherPriorityJobWithEachEviction() {
+        startJobs(1, -10);
+        Map<Long, TaskFailed.Builder> failuresByJobId =
+                Map.of(HOLDING_JOB_ID, denial, BLOCKED_JOB_ID, fullDisk);
+        for (int expectedSeconds : new int[] {60, 120}) {
+            for (int second = 0; second < 100 && !isHoldingJobSuspended(); second++) {
+                failLeases(failuresByJobId, 1);
+            }
+
+            failLeases(failuresByJobId, expectedSeconds - 2);
+            assertThat(isHoldingJobSuspended()).isTrue();
+            failLeases(Map.of(BLOCKED_JOB_ID, fullDisk), 4);
+            assertThat(isHoldingJobSuspended()).isFalse();
+
+            cluster.leases.stream()
+                    .filter(lease -> getJobId(lease) == HOLDING_JOB_ID)
+                    .toList()
+                    .forEach(lease -> cluster.finishTask(lease, /* digest= */ 1));
+        }
+    }
+
+    private boolean isHoldingJobSuspended() {
+        return cluster.createReport().getStallReason().contains("disks are too small");
+    }
+
+    private static long getJobId(Lease lease) {
+        return lease.task().getKey().getJobId();
     }
 
     private Lease getBlockedJobLease() {

@@ -8,13 +8,18 @@ import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JvmRequest;
+import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerStatus;
 import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.SchedulerEvent;
 import java.time.Duration;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UsableWorkersTest {
     private static final long UPDATE_MICROS = 2_000_000;
@@ -86,6 +91,39 @@ class UsableWorkersTest {
         assertThat(cluster.createWorkerStatuses())
                 .extracting(WorkerStatus::getDraining)
                 .containsExactly(true, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LINEAGE, true", "COPIES_2, true", "LINEAGE, false", "COPIES_2, false"})
+    void releasesTheWorkersOfAJobWhoseEndIsDelayed(PolicyKind policy, boolean isCancelled) {
+        cluster.autoscaling = new AutoscalingConfig(3, Duration.ofSeconds(30));
+        cluster.replaceLeader();
+        LongStream.rangeClosed(1, 3).forEach(workerId -> cluster.addWorker(workerId, 1));
+        cluster.submitChain(2, 3, InputKind.INPUT_KIND_SHUFFLE, policy);
+        cluster.finishStagesBefore(1);
+        cluster.finishTask(1);
+        advanceSeconds(40);
+        assertThat(countReleasedWorkers()).isZero();
+
+        if (isCancelled) {
+            cluster.deliverEvent(new SchedulerEvent.CancellationPending(ScriptedCluster.JOB_ID));
+        } else {
+            cluster.decidesCommits = false;
+            while (!cluster.leases.isEmpty()) {
+                cluster.finishTask(1);
+            }
+            advanceSeconds(60);
+            assertThat(countReleasedWorkers()).isZero();
+        }
+        advanceSeconds(40);
+
+        assertThat(countReleasedWorkers()).isEqualTo(2);
+    }
+
+    private long countReleasedWorkers() {
+        return cluster.messagesByWorkerId.values().stream()
+                .filter(messages -> messages.stream().anyMatch(LeaderMessage::getReleased))
+                .count();
     }
 
     @Test
