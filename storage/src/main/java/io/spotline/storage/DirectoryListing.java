@@ -20,7 +20,9 @@ public final class DirectoryListing {
 
     /**
      * Returns up to {@code maxCount} entries whose file URIs start with {@code prefix} and sort
-     * after {@code startAfter}. The page's token is the URI of its last entry.
+     * after {@code startAfter}. The page's token is the URI of its last entry. If the listed
+     * directory vanishes meanwhile, as by an unmount, the page starts again instead of omitting
+     * some entries.
      */
     public static ListPage listPage(
             String prefix, boolean recursive, String startAfter, int maxCount) throws IOException {
@@ -28,6 +30,8 @@ public final class DirectoryListing {
         // again once its type is known, so that only the entries of this page need a stat call.
         PriorityQueue<String> pendingUris = new PriorityQueue<>(StorageUris.NAME_ORDER);
         String rootUri = prefix.substring(0, prefix.lastIndexOf('/') + 1);
+        Optional<DirectoryIdentity> root =
+                DirectoryIdentity.findIdentity(StorageUris.getPath(rootUri));
         Set<String> undecodableUris = new HashSet<>();
         addChildren(rootUri, prefix, startAfter, pendingUris, undecodableUris);
         List<ObjectInfo> objects = new ArrayList<>();
@@ -47,6 +51,9 @@ public final class DirectoryListing {
                     directoryUris.add(uri);
                     lastUri = uri;
                 }
+                if (recursive && root.filter(DirectoryIdentity::hasChanged).isPresent()) {
+                    return listPage(prefix, recursive, startAfter, maxCount);
+                }
                 continue;
             }
             Optional<ObjectInfo> file = LocalFiles.findFile(path);
@@ -60,6 +67,8 @@ public final class DirectoryListing {
                             || Files.exists(path, LinkOption.NOFOLLOW_LINKS))) {
                 objects.add(new ObjectInfo(uri, 0, ""));
                 lastUri = uri;
+            } else if (file.isEmpty() && root.filter(DirectoryIdentity::hasChanged).isPresent()) {
+                return listPage(prefix, recursive, startAfter, maxCount);
             }
         }
         return new ListPage(objects, directoryUris, null);

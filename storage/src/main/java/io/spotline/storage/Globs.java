@@ -44,6 +44,8 @@ public final class Globs {
     private final SortedSet<String> unlistedMatchUris = new TreeSet<>();
     private final Set<String> listedUris = new HashSet<>();
     private final Map<String, IOException> errorsByUri = new HashMap<>();
+    // The last local directory that existed at the start of its listing.
+    private Optional<DirectoryIdentity> listedDirectory = Optional.empty();
     // The state of the current alternative.
     private InputNames names = new InputNames("");
     private boolean hasMatch;
@@ -303,7 +305,14 @@ public final class Globs {
 
     private Listing listEntries(String directoryUri, GlobPattern pattern) throws IOException {
         String prefix = directoryUri + pattern.literalPrefix();
+        checkListedDirectory();
+        if (!StorageUris.isS3Uri(directoryUri)) {
+            listedDirectory =
+                    DirectoryIdentity.findIdentity(StorageUris.getPath(directoryUri))
+                            .or(() -> listedDirectory);
+        }
         ListPage page = store.listAllPages(prefix, pattern.isRecursive());
+        checkListedDirectory();
         Listing listing = new Listing(new TreeMap<>(), new TreeSet<>(page.directoryUris()));
         for (ObjectInfo object : page.objects()) {
             // A key that ends in a slash marks a directory.
@@ -339,6 +348,15 @@ public final class Globs {
             }
         }
         return listing;
+    }
+
+    /** Without its volume, every directory of a glob would look empty. */
+    private void checkListedDirectory() throws StoreUnavailableException {
+        if (listedDirectory.filter(DirectoryIdentity::hasChanged).isPresent()) {
+            throw new StoreUnavailableException(
+                    StorageUris.formatFileUri(listedDirectory.orElseThrow().directory()),
+                    new IOException("it was unmounted, moved or deleted during the listing"));
+        }
     }
 
     /** Outputs can be nested, and can have real objects beside the files of their manifests. */
