@@ -31,4 +31,23 @@ A program can read a file or a variable that neither the command nor its scripts
 | Compare the whole environment | Variables such as `HOSTNAME` and `INVOCATION_ID` differ between workers, so nothing would be reused. |
 | Give commands a fixed environment | Commands that follow the documentation of 0.3.0 rely on inheriting it. |
 
+Two prototypes then observed the reads of real commands. Neither was kept: `submit` retains by default, so every job would run under the observer, also one that is never resumed.
+Times are medians of five runs, at a load average of 180 on 32 cores.
+
+| Command | `strace -f --seccomp-bpf -e trace=%file,getdents64` | An `LD_PRELOAD` library around `open`, `fopen` and `getenv` |
+| --- | --- | --- |
+| `cat` of a computed path | Seen for the test's reversed path | Seen for a plain path |
+| Python with imports | 186 paths, of which 14 are directories, for five standard modules. 57 ms became 115 ms. A stage can record 256. | Seen |
+| 200 short processes | 0.86 s became 1.96 s. | Not run |
+| `sha256sum` of 100 MB | No slowdown | Not run |
+| A binary built with `-fsanitize=address` | **Exits with 1**: LeakSanitizer needs `ptrace`. | **Exits with 1**: its runtime must be the first library. |
+| A command that itself uses `ptrace` | **Exits with 1.** | Not run |
+| A process that is started with `setsid` to outlive the command | **The tracer waits for it.** | Not run |
+| A static binary | Not run | **Its read is missed.** |
+| A variable that Perl or Python reads | **Missed** for Perl | **Missed**: both copy `environ`. |
+
+So neither proves equality, and both break working commands. Two observers outside the process were not built: fanotify needs `CAP_SYS_ADMIN` to watch a mount, and inotify
+names no process and needs a watch for each directory, so it serves only [for named logs](scan-trusts-what-it-has-not-examined.md). Tracing only at the resume has no earlier digest to compare with,
+and change times differ on each new machine.
+
 The probes also miss the failure of a write. [External XML entities](resume-ignores-xml-entities.md) are covered now.

@@ -6,7 +6,7 @@ of a file under `$(dirname "$FASTA")`, or of one that a table of over 1 MiB list
 - **Cause:** A log that no text named in full was dropped. Only complete derived names counted, and a large table was not read.
 - **Fix:** Such a log counts by its content. A name without its extension is a prefix, and `db_h` is an index of `db`. A script that takes the directory of a path reruns the stage, if the command
   has a data file, and so does a path in the first MiB of a larger text. `$PWD` is not substituted, and `/usr/sbin` counts as `/usr/bin` does.
-- **Open:** A first path after 1 MiB is not read. An installed script that uses its own location
+- **Open:** An installed script that uses its own location
   and any computed path runs again. The creation of a named but unused directory fails the resumed job (`ignoresTheCreationOfAnUnusedDirectory`).
 - **Cost:** [Some unchanged stages run again](unchanged-stages-are-no-longer-reused.md).
 - **Tests:** `ScriptCorpusTest.noticesAnEditOfAFileWithADerivedPrefix`, `pathInALargeTablePreventsReuse` and `computedNameInADirectoryPreventsReuse`.

@@ -20,7 +20,7 @@ Perl's `=>`, in a sourced file, with a quoted glob or backticks, or after an int
 | Case | Reason |
 | --- | --- |
 | A name that is computed, comes from the input, or is compiled into a program, such as Python's `site-packages` | No text has it. [Tracing](resume-ignores-external-reads.md) needs `ptrace`, and shows no variables. `noticesAPathThatNoTextContains` is expected to fail. |
-| Whether a path is read or written | That is the program's decision. An output beside a named prefix counts as an input (`ignoresItsOwnOutputBesideAPrefix`), and a `*.log` input that grows during every process as an output. |
+| Whether a path is read or written | That is the program's decision. An output beside a named prefix counts as an input (`ignoresItsOwnOutputBesideAPrefix`). For a `*.log` file, [inotify decides](scan-trusts-what-it-has-not-examined.md). |
 | A wildcard directly in a temporary directory | Its entries differ on every worker. |
 
 Two limits bound what each task reports. Of the names that do not exist yet, 1,024 count, the likely variables first. In the arguments of `runCommand`,

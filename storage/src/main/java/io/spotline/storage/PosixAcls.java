@@ -1,5 +1,6 @@
 package io.spotline.storage;
 
+import static io.spotline.storage.NativeFunctions.callFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -7,7 +8,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,20 +53,5 @@ final class PosixAcls {
                         MemorySegment.NULL,
                         0L)
                 >= 0;
-    }
-
-    @SuppressWarnings("restricted")
-    private static long callFunction(String name, FunctionDescriptor signature, Object... arguments)
-            throws IOException {
-        Linker linker = Linker.nativeLinker();
-        try {
-            return ((Number)
-                            linker.downcallHandle(
-                                            linker.defaultLookup().findOrThrow(name), signature)
-                                    .invokeWithArguments(arguments))
-                    .longValue();
-        } catch (Throwable e) {
-            throw new IOException("cannot call function=" + name, e);
-        }
     }
 }

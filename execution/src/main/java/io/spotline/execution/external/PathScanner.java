@@ -166,7 +166,7 @@ final class PathScanner {
                 .useAnchoringBounds(false);
     }
 
-    private static boolean isNameCharacter(char character) {
+    static boolean isNameCharacter(char character) {
         return Character.isLetterOrDigit(character) || "_.-".indexOf(character) >= 0;
     }
 }

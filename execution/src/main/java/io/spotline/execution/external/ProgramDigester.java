@@ -3,6 +3,7 @@ package io.spotline.execution.external;
 import static io.spotline.protocol.ProgramVersions.UNPROVEN_NAME;
 
 import io.spotline.protocol.ProgramVersions;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Digests what one process of a command can read on this machine. The worker that checks a resumed
@@ -24,7 +26,7 @@ import java.util.stream.Stream;
  *
  * <p>An instance is not thread-safe.
  */
-public final class ProgramDigester {
+public final class ProgramDigester implements Closeable {
     /** Each task reports all hashes to the leader. */
     private static final int MAX_HASHED_NAME_COUNT = 1024;
 
@@ -38,6 +40,7 @@ public final class ProgramDigester {
     private final Path sideFileDirectory;
     private final Map<Path, Long> initialSizesByLog = new HashMap<>();
     private Map<String, Long> initialDigests = Map.of();
+    private @Nullable ReadWatcher logWatcher;
 
     public ProgramDigester(Path workingDirectory, SideFileIndex sideFiles, Path sideFileDirectory) {
         this(workingDirectory, sideFiles, sideFileDirectory, CommandEnvironment.INHERITED);
@@ -66,14 +69,32 @@ public final class ProgramDigester {
     }
 
     /**
-     * Call after the process has ended. A file that has changed has no single version, and a log
-     * that has not changed can be an input: both give an unproven result.
+     * Call once, after the process has ended. A file that has changed has no single version, and a
+     * log can be an input unless it has changed without being read: both give an unproven result.
      */
     public Map<String, Long> confirmDigests() {
-        return initialSizesByLog.entrySet().stream()
-                        .anyMatch(log -> log.getKey().toFile().length() == log.getValue())
-                ? UNPROVEN_DIGESTS
-                : ExternalValues.confirmDigests(initialDigests, environment);
+        try {
+            boolean canLogBeInput =
+                    initialSizesByLog.entrySet().stream()
+                                    .anyMatch(
+                                            log -> log.getKey().toFile().length() == log.getValue())
+                            || (logWatcher != null && !logWatcher.areFilesUnread());
+            return canLogBeInput
+                    ? UNPROVEN_DIGESTS
+                    : ExternalValues.confirmDigests(initialDigests, environment);
+        } catch (IOException _) {
+            return UNPROVEN_DIGESTS;
+        } finally {
+            close();
+        }
+    }
+
+    /** Needed only without a call of {@link #confirmDigests}. Idempotent. */
+    @Override
+    public void close() {
+        if (logWatcher != null) {
+            logWatcher.close();
+        }
     }
 
     private List<ScriptText> parseArguments(List<String> arguments) {
@@ -109,7 +130,7 @@ public final class ProgramDigester {
                 keys, varyingTexts.stream().flatMap(ProgramDigester::listVariables).toList());
         return keys.size() > ProgramVersions.MAX_FILE_COUNT || keys.contains(UNPROVEN_NAME)
                 ? UNPROVEN_DIGESTS
-                : digestKeys(resolveKeys(keys, texts), argumentKeys);
+                : digestKeys(resolveKeys(keys, texts), argumentKeys, texts);
     }
 
     /** Adds a key for each file whose name any of the scripts can derive from a data file. */
@@ -174,9 +195,12 @@ public final class ProgramDigester {
         }
     }
 
-    /** Reads no file if the result is unproven. A file among {@code argumentKeys} has no limit. */
+    /** Hashes no file if the result is unproven. A file among {@code argumentKeys} has no limit. */
     private Map<String, Long> digestKeys(
-            Map<String, ProgramDependencies> dependenciesByKey, Set<String> argumentKeys) {
+            Map<String, ProgramDependencies> dependenciesByKey,
+            Set<String> argumentKeys,
+            Set<ScriptText> texts)
+            throws IOException {
         Set<Path> indirectFiles = new HashSet<>();
         for (ProgramDependencies dependencies : dependenciesByKey.values()) {
             if (!dependencies.isProven()) {
@@ -187,14 +211,35 @@ public final class ProgramDigester {
         }
         initialSizesByLog.keySet().forEach(log -> dependenciesByKey.remove(log.toString()));
         indirectFiles.removeIf(file -> argumentKeys.contains(file.toString()));
-        if (ProgramDependencies.exceedsSizeLimit(indirectFiles)) {
+        if (ProgramDependencies.exceedsSizeLimit(indirectFiles) || canRemainderNamePath(texts)) {
             return UNPROVEN_DIGESTS;
+        }
+        if (!initialSizesByLog.isEmpty()) {
+            logWatcher = new ReadWatcher();
+            for (Path log : initialSizesByLog.keySet()) {
+                logWatcher.addFile(log);
+            }
         }
         Map<String, Long> digests = new HashMap<>();
         dependenciesByKey.forEach(
                 (key, dependencies) ->
                         digests.put(key, dependencies.computeDigest().orElseThrow()));
         return digests;
+    }
+
+    private static boolean canRemainderNamePath(Set<ScriptText> texts) throws IOException {
+        List<TextRemainder> remainders =
+                texts.stream().flatMap(text -> Stream.ofNullable(text.remainder)).toList();
+        if (ProgramDependencies.exceedsSizeLimit(
+                remainders.stream().map(remainder -> remainder.file).toList())) {
+            return true;
+        }
+        for (TextRemainder remainder : remainders) {
+            if (remainder.containsAbsolutePath()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static List<ScriptText> concatenateLists(

@@ -15,6 +15,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The possible names in a text of any language: an argument, a variable's value or a file. */
 final class ScriptText {
@@ -47,7 +48,9 @@ final class ScriptText {
     private static final Pattern EXTENSION_REMOVAL =
             Pattern.compile("%\\.\\*|splitext|with_suffix|\\.stem\\b|rsplit|sans_ext");
     private static final Pattern PARENT_LOOKUP =
-            Pattern.compile("\\bdirname\\b|\\.parents?\\b(?!\\()|%/\\*");
+            Pattern.compile(
+                    "\\bdirname\\b|\\.parents?\\b(?!\\()|%/\\*|\\bpath\\.split\\(|\\.with_stem\\("
+                            + "|\\.with_name\\((?!['\"][\\w.-]++['\"]\\))");
     private static final Pattern OWN_PATH =
             Pattern.compile("\\$\\{?0|argv\\[0]|BASH_SOURCE|(?i:__file__)|import\\.meta");
 
@@ -78,6 +81,10 @@ final class ScriptText {
             Pattern.compile("\\$\\{(\\w++)}\"?(?=/)|\\$(\\w++)\"?(?=/)");
 
     final Kind kind;
+
+    /** Present only for {@link Kind#TRUNCATED_DATA}. */
+    final @Nullable TextRemainder remainder;
+
     final boolean removesExtensions;
     final boolean usesOwnLocation;
 
@@ -105,7 +112,16 @@ final class ScriptText {
     final Set<String> substitutedVariables = new LinkedHashSet<>();
 
     ScriptText(String text, Kind kind, Map<String, String> environment) {
+        this(text, kind, environment, null);
+    }
+
+    private ScriptText(
+            String text,
+            Kind kind,
+            Map<String, String> environment,
+            @Nullable TextRemainder remainder) {
         this.kind = kind;
+        this.remainder = remainder;
         if (!canBeCode()) {
             code =
                     text.lines()
@@ -167,7 +183,11 @@ final class ScriptText {
             return new ScriptText("", Kind.DATA, environment);
         }
         if (size > MAX_DATA_BYTES) {
-            return new ScriptText(text, Kind.TRUNCATED_DATA, environment);
+            return new ScriptText(
+                    text,
+                    Kind.TRUNCATED_DATA,
+                    environment,
+                    new TextRemainder(file, MAX_DATA_BYTES));
         }
         int maxCodeBytes =
                 OPERATOR.matcher(text).find() ? MAX_POSSIBLE_SCRIPT_BYTES : MAX_WORD_LIST_BYTES;

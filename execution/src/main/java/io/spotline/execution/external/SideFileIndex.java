@@ -62,7 +62,10 @@ public final class SideFileIndex {
                 }
             }
         }
-        return texts.stream().skip(arguments.size()).filter(text -> !text.code.isEmpty()).toList();
+        return texts.stream()
+                .skip(arguments.size())
+                .filter(text -> !text.code.isEmpty() || text.remainder != null)
+                .toList();
     }
 
     synchronized Set<String> listLibraries(Path directory) throws IOException {

@@ -70,6 +70,15 @@ final class CommandDirectory implements Closeable {
 
     /** Starts a process, whose standard output replaces that of an earlier one. */
     CommandProcess startProcess(List<String> extraArguments) throws IOException {
+        try {
+            return createProcess(extraArguments);
+        } catch (IOException | RuntimeException exception) {
+            close();
+            throw exception;
+        }
+    }
+
+    private CommandProcess createProcess(List<String> extraArguments) throws IOException {
         TaskEnvironment environment = context.task().getEnvironment();
         List<String> arguments = new ArrayList<>(command.arguments());
         arguments.addAll(extraArguments);
@@ -98,7 +107,7 @@ final class CommandDirectory implements Closeable {
     /** Ends the input of the process, and returns only if it succeeds on intact side files. */
     void finishProcess() throws IOException {
         Objects.requireNonNull(process).finishProcess();
-        close();
+        closeProcess();
         verifySideFiles();
         if (digester != null) {
             recordDigests(digester.confirmDigests());
@@ -139,6 +148,13 @@ final class CommandDirectory implements Closeable {
     /** Kills the process if it still runs. */
     @Override
     public void close() {
+        closeProcess();
+        if (digester != null) {
+            digester.close();
+        }
+    }
+
+    private void closeProcess() {
         if (process != null) {
             process.close();
             process = null;

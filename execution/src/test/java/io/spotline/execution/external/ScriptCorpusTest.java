@@ -104,6 +104,10 @@ class ScriptCorpusTest {
                 "os.path.join(os.environ['REFERENCES'], name)",
                 "FILE=ROOT/data/panel_1.txt; cat $(dirname $FILE)/annotation/genes.gtf",
                 "cat $(dirname $(command -v sort))/../share/adapters.fa",
+                "Path('ROOT/data/panel_2.txt').with_name(f'chr{n}.bed')",
+                "Path('ROOT/data/panel_2.txt').with_name('chr' + n)",
+                "Path('ROOT/data/panel_2.txt').with_stem(name)",
+                "directory, _ = os.path.split('ROOT/data/panel_2.txt')",
                 "cat $REFERENCES/$1"
             })
     void computedNameInADirectoryPreventsReuse(String script) throws IOException {
@@ -291,6 +295,8 @@ class ScriptCorpusTest {
         digester.digestPrograms(List.of("cat", "--log=" + log), List.of());
         assertThat(digester.confirmDigests()).containsKey(ProgramVersions.UNPROVEN_NAME);
 
+        digester = createDigester("none");
+        digester.digestPrograms(List.of("cat", "--log=" + log), List.of());
         writeFile("logs/tool.log", "12");
         assertThat(digester.confirmDigests()).containsKey("cat").doesNotContainKey(log.toString());
     }
@@ -331,7 +337,6 @@ class ScriptCorpusTest {
     }
 
     @Test
-    @ExpectedToFail("Only the first MiB of a table is scanned")
     void noticesAPathBeyondTheFirstMebibyteOfATable() throws IOException {
         writeFile("config/samples.tsv", "first\t1\n".repeat(200_000) + "ROOT/data/panel_1.txt\n");
         List<Map<String, Long>> records = recordScript("cat $(tail -1 ROOT/config/samples.tsv)");
@@ -340,13 +345,66 @@ class ScriptCorpusTest {
         assertThat(records).noneMatch(this::isReusable);
     }
 
+    /** The scan reads blocks of 1 MiB, the first of which overlaps the first MiB of the table. */
+    @ParameterizedTest
+    @ValueSource(ints = {(1 << 20) - 10, (2 << 20) - 4098, (2 << 20) - 4094, (2 << 20) - 4093})
+    void pathAtABlockBoundaryOfATablePreventsReuse(int offset) throws IOException {
+        writeFile("side/samples.tsv", "\n".repeat(offset) + "ROOT/data/panel_1.txt");
+
+        assertThat(createDigester("side").digestPrograms(List.of("samples.tsv"), List.of()))
+                .containsKey(ProgramVersions.UNPROVEN_NAME);
+    }
+
     @Test
-    @ExpectedToFail("A log file that changes while the command runs counts as its output")
+    void permitsReuseWithALargeTableWithoutPaths() throws IOException {
+        String rows = "rs1\t0/1\tN/A\t12/05/2020\thttps://example.org/usr/1\n".repeat(100_000);
+        writeFile("side/sites.tsv", rows);
+        writeFile("config/sites.tsv", rows);
+
+        assertThat(recordScript("cat ROOT/config/sites.tsv")).allMatch(this::isReusable);
+    }
+
+    @Test
+    void hugeTablePreventsReuse() throws IOException {
+        Path table = writeFile("side/sites.tsv", "rs1\n".repeat(300_000));
+        try (RandomAccessFile file = new RandomAccessFile(table.toFile(), "rw")) {
+            file.setLength(5L << 30);
+        }
+
+        assertThat(createDigester("side").digestPrograms(List.of("sites.tsv"), List.of()))
+                .containsKey(ProgramVersions.UNPROVEN_NAME);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"tool.log, false", "progress.txt, true"})
+    void newLogCountsAsAnOutputOnlyIfItIsNotRead(String readName, boolean isReusable)
+            throws IOException {
+        ProgramDigester digester = createDigester("none");
+        digester.digestPrograms(List.of("cat", directory + "/logs/tool.log"), List.of());
+        writeFile("logs/tool.log", "1");
+        assertThat(directory.resolve("logs").resolve(readName)).hasContent("1");
+
+        assertThat(isReusable(digester.confirmDigests())).isEqualTo(isReusable);
+    }
+
+    @Test
+    void replacedLogPreventsReuse() throws IOException {
+        Path log = writeFile("logs/sequencer.log", "1");
+        ProgramDigester digester = createDigester("none");
+        digester.digestPrograms(List.of("cat", log.toString()), List.of());
+        Files.move(log, log.resolveSibling("sequencer.log.1"));
+        writeFile("logs/sequencer.log", "12");
+
+        assertThat(isReusable(digester.confirmDigests())).isFalse();
+    }
+
+    @Test
     void noticesALogInputThatAnotherProcessWrites() throws IOException {
         Path log = writeFile("logs/sequencer.log", "1");
         ProgramDigester digester = createDigester("none");
         digester.digestPrograms(List.of("cat", log.toString()), List.of());
         writeFile("logs/sequencer.log", "12");
+        assertThat(log).hasContent("12");
         Map<String, Long> digests = digester.confirmDigests();
 
         writeFile("logs/sequencer.log", "123");
