@@ -25,6 +25,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -50,6 +51,13 @@ final class Graph {
                     GraphFileSink.Steps.class,
                     GraphKeyedDataset.class,
                     CommandNodes.class);
+    // By method name and descriptor. Release 0.3.0 wrote these to the rejects output.
+    private static final Map<String, String> CALL_SITES_OF_0_3_0 =
+            Map.of(
+                    "readTsv(Ljava/lang/String;Ljava/lang/Class;)Lio/spotline/api/Dataset;",
+                    "Pipeline.java:60",
+                    "readCsv(Ljava/lang/String;Ljava/lang/Class;C)Lio/spotline/api/Dataset;",
+                    "Pipeline.java:75");
     private static final StackWalker STACK_WALKER =
             StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
@@ -286,15 +294,22 @@ final class Graph {
                 type, _ -> DataType.analyzeType(type).describeType());
     }
 
-    private static String findCallSite() {
+    private String findCallSite() {
         return STACK_WALKER.walk(
                 frames ->
-                        frames.filter(
-                                        frame ->
-                                                !API_IMPLEMENTATIONS.contains(
-                                                        frame.getDeclaringClass()))
+                        frames.map(this::describeCallSite)
+                                .filter(Objects::nonNull)
                                 .findFirst()
-                                .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
                                 .orElseThrow());
+    }
+
+    /** Returns null for a frame of the API. */
+    private @Nullable String describeCallSite(StackWalker.StackFrame frame) {
+        if (!API_IMPLEMENTATIONS.contains(frame.getDeclaringClass())) {
+            return frame.getFileName() + ":" + frame.getLineNumber();
+        }
+        return formatVersion == FormatVersion.V1
+                ? CALL_SITES_OF_0_3_0.get(frame.getMethodName() + frame.getDescriptor())
+                : null;
     }
 }

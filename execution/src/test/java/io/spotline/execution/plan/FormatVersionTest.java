@@ -191,6 +191,27 @@ class FormatVersionTest {
         }
     }
 
+    public static final class RejectingSheetJob implements Job {
+        @Override
+        public void define(Pipeline pipeline) {
+            pipeline.allowBadRecords(2, "out");
+            pipeline.readTsv(pipeline.getArgument("sheet"), Sample.class).writeTsv("tsv");
+            pipeline.readCsv(pipeline.getArgument("sheet"), Sample.class, '\t').writeTsv("csv");
+        }
+    }
+
+    @Test
+    void keepsTheRejectingOperatorNamesOfRelease030() throws Exception {
+        Path sheet = Files.writeString(directory.resolve("sheet"), "tissue\nliver\tleft\n");
+        Map<String, String> arguments = Map.of("sheet", sheet.toString());
+
+        assertThat(String.join("\n", runJob(RejectingSheetJob.class, arguments, FormatVersion.V1)))
+                .contains("read at Pipeline.java:60\t", "read at Pipeline.java:75\t");
+        assertThat(String.join("\n", runJob(RejectingSheetJob.class, arguments, FormatVersion.V2)))
+                .contains("read at FormatVersionTest.java:")
+                .doesNotContain("Pipeline.java");
+    }
+
     private List<String> runJob(
             Class<?> jobClass, Map<String, String> arguments, FormatVersion version)
             throws Exception {
