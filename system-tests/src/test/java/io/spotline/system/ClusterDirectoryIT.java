@@ -178,18 +178,35 @@ class ClusterDirectoryIT {
         }
     }
 
-    @Test
-    void deletesAClusterWhoseOutputBucketIsAbsent() throws Exception {
-        Path store = Files.createDirectory(directory.resolve("store"));
+    /** Starts a store with the bucket "results", which the launcher's commands then use. */
+    private StoreServer startExternalStore() throws Exception {
         var accessKey = new S3Config.AccessKey("test", "test-secret");
-        try (StoreServer server =
+        StoreServer server =
                 StoreServer.start(
                         StoreConfig.createBuilder(directory.resolve("buckets"), accessKey)
                                 .addBucket("results")
-                                .buildConfig())) {
-            launcher.setVariable("AWS_ENDPOINT_URL", server.getEndpoint().toString())
-                    .setVariable("AWS_ACCESS_KEY_ID", accessKey.id())
-                    .setVariable("AWS_SECRET_ACCESS_KEY", accessKey.secret());
+                                .buildConfig());
+        launcher.setVariable("AWS_ENDPOINT_URL", server.getEndpoint().toString())
+                .setVariable("AWS_ACCESS_KEY_ID", accessKey.id())
+                .setVariable("AWS_SECRET_ACCESS_KEY", accessKey.secret());
+        return server;
+    }
+
+    @Test
+    void deletesAClusterWhoseStoreBucketIsAbsent() throws Exception {
+        try (StoreServer _ = startExternalStore()) {
+            assertThat(startCluster("--store=s3://absent/store").exitCode()).isNotZero();
+
+            launcher.checkCommand("cluster", "down", "--delete");
+        }
+
+        assertThat(directory.resolve("cluster")).doesNotExist();
+    }
+
+    @Test
+    void deletesAClusterWhoseOutputBucketIsAbsent() throws Exception {
+        Path store = Files.createDirectory(directory.resolve("store"));
+        try (StoreServer _ = startExternalStore()) {
             startCluster("--store=store").expectExitCode(0);
             launcher.checkCommand(
                     "submit",

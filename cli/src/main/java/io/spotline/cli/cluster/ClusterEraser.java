@@ -55,7 +55,14 @@ final class ClusterEraser {
                 }
             }
             StoreEraser eraser = new StoreEraser(store, storeUri);
-            if (eraser.isOwnedBy(listCoordinatorDirectories())) {
+            boolean isOwner;
+            try {
+                isOwner = eraser.isOwnedBy(listCoordinatorDirectories());
+            } catch (ObjectNotFoundException e) {
+                // The bucket is absent, as after a first start with a wrong --store.
+                return describeKeptData(String.valueOf(e.getMessage()));
+            }
+            if (isOwner) {
                 obstacle = findObstacle();
             } else if (eraser.isAwaitingGroup()) {
                 obstacle = Optional.of("no cluster has started since 'coordinator recover'");
