@@ -2,6 +2,7 @@ package io.spotline.execution.pipe;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.execution.Secrets;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.pipe.CommandSession.ProcessStatus;
 import io.spotline.execution.task.ChecksummedFile;
@@ -55,7 +56,8 @@ final class CommandProcess implements Closeable {
     private static final int SIGNAL_STATUS_BASE = 128;
     private static final int INPUT_BUFFER_BYTES = 64 << 10;
 
-    private final List<String> arguments;
+    // Redacted, because messages truncate it.
+    private final String argumentText;
     private final ChecksummedFile outputFile;
     private final ErrorFile errorFile;
     private final CommandTimer timer;
@@ -87,7 +89,7 @@ final class CommandProcess implements Closeable {
             Runnable outputListener)
             throws IOException {
         this.outputListener = outputListener;
-        this.arguments = arguments;
+        this.argumentText = Secrets.redactText(arguments.toString());
         this.outputFile = outputFile;
         this.errorFile = errorFile;
         this.timer = timer;
@@ -152,7 +154,7 @@ final class CommandProcess implements Closeable {
                             createCopier(workingDirectory)));
         } catch (IOException exception) {
             throw new CommandFailedException(
-                    "cannot start %.500s: %s".formatted(arguments, exception.getMessage()));
+                    "cannot start %.500s: %s".formatted(argumentText, exception.getMessage()));
         }
     }
 
@@ -229,7 +231,8 @@ final class CommandProcess implements Closeable {
             outcome.get();
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted while waiting for command " + arguments);
+            throw new InterruptedIOException(
+                    "interrupted while waiting for command " + argumentText);
         } catch (ExecutionException exception) {
             if (exception.getCause() instanceof CommandFailedException failure) {
                 throw failure;
@@ -265,7 +268,7 @@ final class CommandProcess implements Closeable {
         if (outputFailure != null) {
             throw new IOException(
                     "copying the output of command %s failed: %s"
-                            .formatted(arguments, outputFailure),
+                            .formatted(argumentText, outputFailure),
                     outputFailure);
         }
         checkCopier(outputCopier, "output");
@@ -397,7 +400,7 @@ final class CommandProcess implements Closeable {
 
     private void checkCancellation() throws InterruptedIOException {
         if (isCancelled.getAsBoolean()) {
-            throw new InterruptedIOException("command " + arguments + " was cancelled");
+            throw new InterruptedIOException("command " + argumentText + " was cancelled");
         }
     }
 
@@ -419,7 +422,7 @@ final class CommandProcess implements Closeable {
             String errorText = new String(copier.getErrorStream().readAllBytes(), UTF_8).strip();
             throw new IOException(
                     "copying the %s of command %s failed with status %d: %s"
-                            .formatted(streamName, arguments, copier.exitValue(), errorText));
+                            .formatted(streamName, argumentText, copier.exitValue(), errorText));
         }
     }
 
@@ -432,9 +435,9 @@ final class CommandProcess implements Closeable {
         return new CommandFailedException(
                 errorText.startsWith(CommandSession.START_ERROR_PREFIX)
                         ? "cannot start %.500s; install it on every worker: %s"
-                                .formatted(arguments, errorText)
+                                .formatted(argumentText, errorText)
                         : "command %.500s %s. End of stderr:\n%s"
-                                .formatted(arguments, cause, errorText));
+                                .formatted(argumentText, cause, errorText));
     }
 
     private Stream<Process> listChildren() {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The signals, the session and the stderr of commands. */
 @Timeout(60)
@@ -116,6 +117,14 @@ class CommandIsolationTest {
                 .hasMessageContaining("exited with status 7");
     }
 
+    /** The program setsid forks, and loses the exit status, only if it cannot call setsid(). */
+    @Test
+    @ExpectedToFail("The command leads its session, so setsid() and setpgrp() fail with EPERM")
+    void permitsTheCommandToStartItsOwnSession() throws Exception {
+        assertThat(catchFailure("cat; exec setsid sh -c 'exit 7'"))
+                .hasMessageContaining("exited with status 7");
+    }
+
     /** A killed JVM closes the watchdog's stdin, as {@code killSession} does. */
     @Test
     void killsAllProcessGroupsOfTheSession() throws Exception {
@@ -152,6 +161,17 @@ class CommandIsolationTest {
         assertThat(failure.getFailure().toString())
                 .contains("[redacted]")
                 .doesNotContain(SECRET.substring(SECRET.length() - 8));
+    }
+
+    @Test
+    void redactsASecretArgumentBeforeTheTruncation() throws Exception {
+        // The message has 500 characters of the arguments, which start with "[sh, -c, ".
+        String prefix = "cat; exit 1 #";
+        int secretPrefixLength = SECRET.length() - 1;
+        String padding = "-".repeat(500 - 9 - prefix.length() - secretPrefixLength);
+
+        assertThat(catchFailure(prefix + padding + SECRET).getFailure().toString())
+                .doesNotContain(SECRET.substring(0, secretPrefixLength));
     }
 
     private static void signalChildren() {
