@@ -1,9 +1,10 @@
 # root_owned_empty_output_blocks_workers
 
-- **Trigger:** The leader runs as root, the workers as another user, and the output is an existing empty directory of root.
-- **Symptom:** The job stalls indefinitely with "access is denied". 0.3.0 completed it.
-- **Cause:** `OutputMarker.createDirectory` copies the owner and mode of the output directory instead of those of its parent.
-- **Fix:** No fix was tried.
-- **Test:** `OutputMarkerTest.parentOwnerCanWriteAttemptsBesideAnEmptyOutputOfRoot`, marked as expected to fail.
+- **Symptom:** With a leader that ran as root and workers of another user, a job whose output was an existing empty directory of root stalled indefinitely with "access is denied". 0.3.0 completed it.
+- **Cause:** The attempts directory took the owner and mode of the output directory, which excluded the writers of its parent.
+- **Fix:** It takes the parent's owner in place of root. If the parent has group or other writers that the output lacks, it takes the parent's group, mode and ACLs, without read access for others that the output denies.
+- **Rejected:** Always using the parent as the template would drop the output's default ACL and group from the parts.
+- **Cost:** In the second case the parts inherit the parent's default ACL and group, and the parent's writers can read them until the publication. They could already replace that directory.
+- **Test:** `OutputMarkerTest.parentOwnerCanWriteAttemptsBesideAnEmptyOutputOfRoot` and `rootAddsOnlyTheParentWritersToThePermissionsOfAnEmptyOutput`, which need root.
 
-Found by an independent tester (a model) of outputs. Open.
+Found by an independent tester (a model) of outputs. Fixed.

@@ -1,7 +1,10 @@
 package io.spotline.storage;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -15,6 +18,8 @@ public final class OutputMarker {
     private static final String NAME = ".marker";
     private static final int STICKY_BIT = 01000;
     private static final int SHARED_WRITE_BITS = 0022;
+    private static final int OTHER_WRITE_BIT = 0002;
+    private static final int OTHER_BITS = 0007;
 
     private final String outputUri;
     private final Path attemptsDirectory;
@@ -61,7 +66,7 @@ public final class OutputMarker {
         createDirectory(parent, null);
         try {
             if (template != null && Files.isDirectory(template)) {
-                StagingDirectory.createDirectoryLike(template, directory);
+                createAttemptsDirectory(directory, template);
             } else if (mustInheritWriters(parent)) {
                 StagingDirectory.createDirectoryLike(parent, directory);
             } else {
@@ -76,15 +81,58 @@ public final class OutputMarker {
     }
 
     /**
+     * Adds the writers of the parent to the permissions of {@code outputDirectory}. They could
+     * replace {@code directory} anyway.
+     */
+    private static void createAttemptsDirectory(Path directory, Path outputDirectory)
+            throws IOException {
+        Path parent = LocalFiles.getParent(directory);
+        if (!mustInheritWriters(parent)) {
+            StagingDirectory.createDirectoryLike(outputDirectory, directory);
+            return;
+        }
+        int parentMode = readMode(parent);
+        int outputMode = readMode(outputDirectory);
+        if ((parentMode & ~outputMode & SHARED_WRITE_BITS) == 0) {
+            StagingDirectory.createDirectoryLike(outputDirectory, directory);
+        } else {
+            StagingDirectory.createDirectoryLike(parent, directory);
+            if ((parentMode & OTHER_WRITE_BIT) == 0) {
+                Files.setAttribute(
+                        directory,
+                        "unix:mode",
+                        readMode(directory) & (outputMode | ~OTHER_BITS),
+                        NOFOLLOW_LINKS);
+            }
+        }
+        int outputUserId = readUserId(outputDirectory);
+        int userId = outputUserId == 0 ? readUserId(parent) : outputUserId;
+        if (userId != readUserId(directory)) {
+            try {
+                Files.setAttribute(directory, "unix:uid", userId, NOFOLLOW_LINKS);
+            } catch (FileSystemException _) {
+                // An NFS server can map root to a user who may not change owners.
+            }
+        }
+    }
+
+    private static int readMode(Path path) throws IOException {
+        return (int) Files.getAttribute(path, "unix:mode");
+    }
+
+    private static int readUserId(Path path) throws IOException {
+        return (int) Files.getAttribute(path, "unix:uid");
+    }
+
+    /**
      * Returns whether this process is root, and workers of another user may write to {@code
      * parent}. The writers of a sticky directory, such as /tmp, do not trust each other.
      */
     private static boolean mustInheritWriters(Path parent) throws IOException {
-        int mode = (int) Files.getAttribute(parent, "unix:mode");
+        int mode = readMode(parent);
         return "root".equals(System.getProperty("user.name"))
                 && (mode & STICKY_BIT) == 0
-                && ((mode & SHARED_WRITE_BITS) != 0
-                        || (int) Files.getAttribute(parent, "unix:uid") != 0);
+                && ((mode & SHARED_WRITE_BITS) != 0 || readUserId(parent) != 0);
     }
 
     /**
