@@ -5,9 +5,11 @@ import static io.spotline.coordinator.ScriptedWorker.createRegistration;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.storage.OutputLayout;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +36,30 @@ class SlowStoreTest extends SingleMemberFixture {
             probeRelease.countDown();
         }
         assertThat(directory.resolve("output/rows/part-00001.txt")).hasContent("1");
+    }
+
+    @Test
+    void keepsAnAttemptWhileAReachableStoreWritesTheLogSlowly() throws Exception {
+        String jobId = group.submitJob("output");
+        AtomicBoolean isDelayed = new AtomicBoolean();
+        // Only the publication looks up the staged manifest. The next entry holds its attempt.
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.contains("/.staging-") && uri.endsWith(OutputLayout.MANIFEST_NAME)) {
+                        group.store.writeLatency =
+                                Duration.ofSeconds(isDelayed.getAndSet(true) ? 0 : 11);
+                    }
+                };
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+
+            waitUntil(
+                    "the job completes", () -> group.getJob(jobId).getState().equals("completed"));
+        }
+        assertThat(isDelayed).isTrue();
+        assertThat(group.callLeader("GET", "/v1/jobs/" + jobId + "/logs").body())
+                .contains("entries")
+                .doesNotContain("cannot publish");
     }
 
     @Test

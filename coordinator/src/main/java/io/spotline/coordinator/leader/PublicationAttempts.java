@@ -19,6 +19,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -90,16 +91,17 @@ final class PublicationAttempts implements PublicationGuard {
 
     /**
      * The timeout withdraws an attempt during an outage, so that a successor does not count it as
-     * applied. It doubles, so that a store of any latency permits an attempt.
+     * applied. It doubles, because the probe can report a very slow store as unreachable.
      */
     private void awaitLoggedAttempt() throws IOException, InterruptedException {
         Duration timeout = logTimeout;
-        if (!Futures.awaitResult(
-                leader.getDecisions()
-                        .flushAsync()
-                        .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS))) {
-            logTimeout = timeout.multipliedBy(2);
-            throw new IOException("the decision log was not written within timeout=" + timeout);
+        CompletableFuture<Boolean> flush = leader.getDecisions().flushAsync();
+        while (!Futures.awaitResult(
+                flush.copy().completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS))) {
+            if (!leader.isStoreReachable()) {
+                logTimeout = timeout.multipliedBy(2);
+                throw new IOException("the decision log was not written within timeout=" + timeout);
+            }
         }
     }
 
