@@ -16,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -25,6 +26,9 @@ import java.util.stream.Collectors;
  * once. docs/storage.md describes the protocol.
  */
 public final class OutputPublisher {
+    private static final Pattern NESTED_ATTEMPT_PATH =
+            Pattern.compile("(^|/)" + OutputLayout.S3_ATTEMPTS_DIRECTORY + "/[0-9a-f]{16}/");
+
     private final ObjectStore store;
 
     public OutputPublisher(ObjectStore store) {
@@ -54,16 +58,31 @@ public final class OutputPublisher {
                 page.objects().stream().filter(object -> !object.uri().equals(prefix)).toList();
         for (String uri : page.directoryUris()) {
             // In a versioned bucket, MinIO also lists a prefix whose objects are all deleted.
-            if (!uri.equals(attemptsPrefix)) {
-                ListPage content = store.listPage(uri, true, null);
-                if (!content.objects().isEmpty() || content.nextToken() != null) {
-                    return true;
-                }
+            if (!uri.equals(attemptsPrefix) && holdsData(uri)) {
+                return true;
             }
         }
         return objects.size() > 1
                 || (objects.size() == 1 && findOrphanedManifest(outputUri).isEmpty())
                 || store.findObject(outputUri).filter(_ -> !outputUri.equals(prefix)).isPresent();
+    }
+
+    /**
+     * Ignores attempts, such as the late upload of an ended job whose output was below {@code
+     * prefix}.
+     */
+    private boolean holdsData(String prefix) throws IOException {
+        String token = null;
+        do {
+            ListPage page = store.listPage(prefix, true, token);
+            for (ObjectInfo object : page.objects()) {
+                if (!NESTED_ATTEMPT_PATH.matcher(object.uri().substring(prefix.length())).find()) {
+                    return true;
+                }
+            }
+            token = page.nextToken();
+        } while (token != null);
+        return false;
     }
 
     /**

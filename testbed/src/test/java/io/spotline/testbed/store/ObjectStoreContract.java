@@ -329,6 +329,18 @@ abstract class ObjectStoreContract implements ExportContract {
     }
 
     @Test
+    void ignoresTheAttemptsOfANestedOutputUntilItIsPublished() throws IOException {
+        assumeTrue(StorageUris.isS3Uri(base), "a rename requires an empty directory");
+        var publisher = new OutputPublisher(store);
+        OutputCommit nestedCommit = writeAttempts(store, base + "out/counts", 1);
+        assertThat(publisher.holdsOutput(writeAttempts(store, base + "out", 2))).isFalse();
+
+        finishJob(store, nestedCommit);
+
+        assertThat(publisher.isOutputPresent(base + "out")).isTrue();
+    }
+
+    @Test
     void refusesToPublishAnAbsentOrTruncatedPart() throws IOException {
         var publisher = new OutputPublisher(store);
         OutputCommit commit = writeAttempts(store, base + "out", 1);
