@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A commit is decided only for files that are in the right store. */
 class CommitVerificationTest extends SingleMemberFixture {
@@ -198,7 +197,6 @@ class CommitVerificationTest extends SingleMemberFixture {
     }
 
     @Test
-    @ExpectedToFail("The publication accepts the job's manifest without a verification.")
     void failsRestoredCommitWhosePublishedOutputIsDamaged() throws Exception {
         String jobId = runJobUntilPublicationIsDenied();
         group.wipeMember(0);

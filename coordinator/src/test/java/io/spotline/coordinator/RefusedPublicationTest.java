@@ -18,12 +18,17 @@ import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.OutputLayout;
 import io.spotline.storage.StorageException;
+import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreAccessDeniedException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A decided commit that has never been visible can be cancelled, also after a recovery. */
 class RefusedPublicationTest extends SingleMemberFixture {
@@ -77,6 +82,40 @@ class RefusedPublicationTest extends SingleMemberFixture {
                 () -> readLoggedStates(jobId).contains(PUBLICATION_STATE_DENIED));
         assertThat(statesDuringAttempt).isCompletedWithValue(List.of(PUBLICATION_STATE_STARTED));
         return jobId;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, completed", "x, failed"})
+    void verifiesThePublishedOutputOfARestoredAttempt(String line, String expectedState)
+            throws Exception {
+        String jobId = group.submitJob("output");
+        CompletableFuture<Path> stagedManifest = new CompletableFuture<>();
+        CountDownLatch tenureEnd = new CountDownLatch(1);
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.contains("/.staging-")
+                            && readLoggedStates(jobId).contains(PUBLICATION_STATE_STARTED)) {
+                        stagedManifest.complete(StorageUris.getPath(uri));
+                        tenureEnd.await();
+                    }
+                };
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            waitUntil("the attempt is logged", stagedManifest::isDone);
+        }
+        group.wipeMember(0);
+        tenureEnd.countDown();
+        group.store.lookupListener = _ -> {};
+        // The atomic step of the cluster that ran after the backup.
+        Path output =
+                Files.move(LocalFiles.getParent(stagedManifest.get()), directory.resolve("output"));
+        Path part = Files.writeString(output.resolve("rows/part-00001.txt"), line + "\n");
+
+        Coordinator.recoverGroup(group.getStoreUri());
+        group.startAllMembers();
+
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo(expectedState);
+        assertThat(part).hasContent(line);
     }
 
     /** The exception is injected because file modes do not restrict root. */

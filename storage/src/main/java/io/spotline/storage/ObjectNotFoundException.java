@@ -9,4 +9,9 @@ public final class ObjectNotFoundException extends StorageException {
     public ObjectNotFoundException(String uri, @Nullable Throwable cause) {
         super(uri, uri + " does not exist", cause);
     }
+
+    /** The reply to a HEAD has no error code, so only other requests detect an absent bucket. */
+    public boolean isBucketAbsent() {
+        return StorageUris.isS3Uri(getUri()) && StorageUris.getKey(getUri()).isEmpty();
+    }
 }

@@ -113,6 +113,13 @@ public final class OutputPublisher {
         return findOwnManifest(outputUri, jobId).isPresent();
     }
 
+    /** Throws if the bucket of an S3 output is absent, which a lookup reports as an absent key. */
+    public void verifyBucket(String outputUri) throws IOException {
+        if (StorageUris.isS3Uri(outputUri)) {
+            var _ = store.listPage(OutputLayout.getManifestUri(outputUri), false, null);
+        }
+    }
+
     /**
      * As {@link #holdsOutput}, but the job's own orphaned manifest counts, because {@link
      * #publishOutput} would accept it as the result of {@code commit}.

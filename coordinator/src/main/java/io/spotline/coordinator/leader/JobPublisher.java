@@ -58,6 +58,9 @@ final class JobPublisher {
     /** Bounds the rebuilds of parts that workers keep writing to another store. */
     private static final int MAX_REJECTION_COUNT = 10;
 
+    private static final String DAMAGED_OUTPUT_REASON =
+            "an earlier execution of this job has published it, but a file of its manifest is absent or has another length or checksum";
+
     @FunctionalInterface
     private interface Step {
         void runStep() throws IOException, InterruptedException;
@@ -175,9 +178,7 @@ final class JobPublisher {
         if (publisher.holdsEarlierOutput(commit)) {
             leader.getOutputFinder().recordOutput(job.getJobId());
             if (!publisher.holdsIntactOutput(job.getOutputUri(), job.getJobId())) {
-                failJob(
-                        job,
-                        "an earlier execution of this job has published it, but a file of its manifest is absent or has another length or checksum");
+                failJob(job, DAMAGED_OUTPUT_REASON);
                 return;
             }
         } else {
@@ -286,6 +287,14 @@ final class JobPublisher {
                 () -> {
                     try {
                         publishOutput(submission, decision, attempts);
+                        if (attempts.mayFollowEarlierExecution(submission)
+                                && holdsDamagedOutput(job)) {
+                            // With these records, the cleanup keeps the published parts.
+                            attempts.recordDenial();
+                            leader.getOutputFinder().recordOutput(job.getJobId());
+                            failJob(job, DAMAGED_OUTPUT_REASON);
+                            return;
+                        }
                     } catch (StorageException e) {
                         if (isDenial(job, e)) {
                             attempts.recordDenial();
@@ -294,6 +303,16 @@ final class JobPublisher {
                     }
                     endJob(job, JobReport.newBuilder().setState(JobStates.COMPLETED));
                 });
+    }
+
+    /** An output that a user has moved, even during this check, is not damaged. */
+    private boolean holdsDamagedOutput(JobDefinition job) throws IOException {
+        try {
+            return !publisher.holdsIntactOutput(job.getOutputUri(), job.getJobId())
+                    && publisher.hasOwnManifest(job.getOutputUri(), job.getJobId());
+        } catch (ObjectNotFoundException | ObjectChangedException e) {
+            throw new IOException("a file changed during its verification: " + e.getMessage(), e);
+        }
     }
 
     /** Returns whether the publication needs an operator, and not only the end of an outage. */
@@ -361,13 +380,11 @@ final class JobPublisher {
             try {
                 step.runStep();
                 break;
-            } catch (OutputConflictException
-                    | OutputLimitException
-                    | ObjectNotFoundException
-                    | ObjectChangedException e) {
-                failJob(job, String.valueOf(e.getMessage()));
-                break;
             } catch (IOException e) {
+                if (isFinalError(jobId, e)) {
+                    failJob(job, String.valueOf(e.getMessage()));
+                    break;
+                }
                 String problem = "cannot publish the output; retrying: " + e;
                 if (!Thread.currentThread().isInterrupted()
                         && leader.getState().isJobUnfinished(jobId)
@@ -382,6 +399,20 @@ final class JobPublisher {
         if (!leader.getState().isJobUnfinished(jobId)) {
             removeJob(jobId);
         }
+    }
+
+    private boolean isFinalError(long jobId, IOException error) {
+        return switch (error) {
+            // Like an unmounted volume, an absent bucket can return with a published output.
+            case ObjectNotFoundException e when e.isBucketAbsent() ->
+                    !leader.getOutputFinder().mayHaveOutput(jobId);
+            case OutputConflictException _,
+                    OutputLimitException _,
+                    ObjectNotFoundException _,
+                    ObjectChangedException _ ->
+                    true;
+            default -> false;
+        };
     }
 
     private void failJob(JobDefinition job, String reason)

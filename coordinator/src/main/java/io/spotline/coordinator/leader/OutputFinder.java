@@ -148,6 +148,13 @@ final class OutputFinder {
                         && !unpublishedJobIds.contains(job.getJobId()));
     }
 
+    /** Returns whether this or another execution of an unfinished job can have published. */
+    boolean mayHaveOutput(long jobId) {
+        return findUnfinishedJob(jobId).filter(this::mayHaveEarlierOutput).isPresent()
+                || (leader.getPublisher().findUndecidedJob(jobId).isEmpty()
+                        && !PublicationAttempts.hasUnpublishedCommit(leader, jobId));
+    }
+
     private boolean hasIntactOutput(long jobId) throws IOException, InterruptedException {
         if (leader.getPublisher().findUndecidedJob(jobId).isEmpty()
                 && !(PublicationAttempts.hasUnpublishedCommit(leader, jobId)
@@ -203,7 +210,7 @@ final class OutputFinder {
         return publisher.holdsIntactOutput(job.getDefinition().getOutputUri(), jobId);
     }
 
-    /** Throws if the manifest of an earlier execution can be on a volume that is not mounted. */
+    /** Throws if the manifest of an earlier execution can be on an absent volume or bucket. */
     private boolean hasOwnManifest(JobMetadata job) throws IOException {
         // The volume can be mounted or unmounted during the lookup.
         verifyVolume(job);
@@ -216,6 +223,7 @@ final class OutputFinder {
     private void verifyVolume(JobMetadata job) throws IOException {
         if (mayHaveEarlierOutput(job)) {
             MarkerCreator.verifyVolume(job);
+            publisher.verifyBucket(job.getDefinition().getOutputUri());
         }
     }
 

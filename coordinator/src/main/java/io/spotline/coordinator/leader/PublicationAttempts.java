@@ -7,6 +7,7 @@ import static io.spotline.protocol.message.PublicationState.PUBLICATION_STATE_UN
 
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.protocol.message.CommitDecided;
+import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.PublicationState;
@@ -38,6 +39,7 @@ final class PublicationAttempts implements PublicationGuard {
     private volatile Duration logTimeout = INITIAL_LOG_TIMEOUT;
     private volatile boolean isRefused;
     private volatile boolean wasRefusedBeforeAttempt;
+    private volatile boolean hasAttempted;
 
     PublicationAttempts(
             Leader leader,
@@ -87,6 +89,15 @@ final class PublicationAttempts implements PublicationGuard {
             throw new IOException("the job has ended");
         }
         isRefused = false;
+        hasAttempted = true;
+    }
+
+    /**
+     * Returns whether a published output can be that of the cluster that ran after a backup. The
+     * log does not distinguish the restore of a backup from another recovery.
+     */
+    boolean mayFollowEarlierExecution(JobSubmitted submission) {
+        return isUnpublished() || (!hasAttempted && leader.isRecovered(submission));
     }
 
     /**
