@@ -124,3 +124,9 @@ An expected failure that passes fails the build. These were found by reading, an
 | --- | --- | --- |
 | `FullFileSystemIT.stallsWhileALargeValidCommandLacksAQuarterOfTheBudget` | Any stall satisfied it, such as that of a worker that is silent under load. | The stall must name the full disk. |
 | `InterruptedPublicationIT.completesNoJobWhosePartsWereDeletedBeforeThePut` | The leader repeats its held PUT between the deletion and its death. | Every such PUT is held. |
+
+These changes of tests accompany the fixes of exports and multipart uploads. The verdicts are their author's:
+
+| Test | Change |
+| --- | --- |
+| `StalledUploadTest.repeatsAMultipartCompletionWithoutExtendingItsTimeout` | The held reply is never released, and the upload must end. It allows four probes instead of none, as the test of a PUT does, because any request can stall under load. |

@@ -82,7 +82,11 @@ final class S3ObjectWriter implements ObjectWriter {
                     (uploadId, partNumber) -> {
                         var _ = ObjectWriter.readSource(store, sourceUri, length, crc32c);
                         return copyPart(
-                                sourceUri, UploadPartCopyRequest.builder(), uploadId, partNumber);
+                                sourceUri,
+                                UploadPartCopyRequest.builder(),
+                                length,
+                                uploadId,
+                                partNumber);
                     });
         }
     }
@@ -102,15 +106,15 @@ final class S3ObjectWriter implements ObjectWriter {
             }
             for (long offset = 0; offset < source.length(); offset += partBytes) {
                 var range = UploadPartCopyRequest.builder().copySourceIfMatch(source.etag());
+                long length = Math.min(partBytes, source.length() - offset);
                 // S3 accepts a range only for a source above 5 MB.
                 if (source.length() > partBytes) {
-                    long endOffset = Math.min(offset + partBytes, source.length());
-                    range.copySourceRange("bytes=" + offset + "-" + (endOffset - 1));
+                    range.copySourceRange("bytes=" + offset + "-" + (offset + length - 1));
                 }
                 startPart(
                         COPY_WEIGHT,
                         (uploadId, partNumber) ->
-                                copyPart(source.uri(), range, uploadId, partNumber));
+                                copyPart(source.uri(), range, length, uploadId, partNumber));
             }
             completeUpload(Objects.requireNonNull(openUploadId), "*");
             return true;
@@ -231,6 +235,7 @@ final class S3ObjectWriter implements ObjectWriter {
     private CompletedPart.Builder copyPart(
             String sourceUri,
             UploadPartCopyRequest.Builder selection,
+            long length,
             String uploadId,
             int partNumber)
             throws IOException {
@@ -245,7 +250,7 @@ final class S3ObjectWriter implements ObjectWriter {
                         .build();
         try {
             return CompletedPart.builder()
-                    .eTag(sendToUpload(progress -> sendCopy(request, progress)));
+                    .eTag(sendToUpload(progress -> sendCopy(request, length, progress)));
         } catch (StoreUnavailableException e) {
             // Status 404 can refer to the source as well as to the upload.
             var _ = store.headObject(sourceUri);
@@ -253,9 +258,10 @@ final class S3ObjectWriter implements ObjectWriter {
         }
     }
 
-    private String sendCopy(UploadPartCopyRequest request, S3Requests.Progress progress)
+    private String sendCopy(
+            UploadPartCopyRequest request, long length, S3Requests.Progress progress)
             throws IOException {
-        progress.allowLongStall();
+        progress.recordUploadActivity(length);
         CopyPartResult result = client.uploadPartCopy(request).copyPartResult();
         return requireEtag(result == null ? null : result.eTag());
     }

@@ -58,7 +58,7 @@ final class S3Requests {
     /** Tells the waiting thread that an attempt is alive. */
     static final class Progress {
         private volatile long lastActivityNanos = System.nanoTime();
-        private volatile boolean canStallLonger;
+        private volatile boolean isCompletion;
         private volatile long uploadLength = -1;
         private volatile boolean hasCredentials;
 
@@ -73,11 +73,11 @@ final class S3Requests {
         }
 
         /**
-         * Extends the stall timeout while the store answers other requests, for a request that it
-         * can take minutes to process.
+         * Extends the stall timeout for the completion of a multipart upload, which can take
+         * minutes, and with which a repetition would conflict.
          */
-        void allowLongStall() {
-            canStallLonger = true;
+        void recordCompletionStart() {
+            isCompletion = true;
         }
     }
 
@@ -191,7 +191,9 @@ final class S3Requests {
                     startNanos = observedActivityNanos;
                     probeCount = 0;
                 } else if (probeCount < computeProbeLimit(progress, isRetry)
-                        && isStoreResponding(uri)) {
+                        && ((progress.isCompletion && !isRetry)
+                                ? isObjectAbsent(uri)
+                                : isStoreResponding(uri))) {
                     startNanos = System.nanoTime();
                     probeCount++;
                     isExtended = true;
@@ -210,7 +212,7 @@ final class S3Requests {
      * drain the socket buffers of an upload, which only a retry can distinguish from a lost reply.
      */
     private long computeProbeLimit(Progress progress, boolean isRetry) {
-        if (progress.canStallLonger) {
+        if (progress.isCompletion) {
             return MAX_PROBE_COUNT;
         }
         boolean isStoreSlow = slowStoreEndNanos - System.nanoTime() > 0;
@@ -230,6 +232,25 @@ final class S3Requests {
             return true;
         } catch (IOException | UncheckedIOException | SdkException e) {
             return e instanceof AwsServiceException;
+        }
+    }
+
+    /**
+     * Returns whether the store answers, and does not show the object. Once it does, the reply to
+     * the completion is probably lost.
+     */
+    private boolean isObjectAbsent(String uri) throws InterruptedException {
+        try {
+            sendOnce(
+                    uri,
+                    _ ->
+                            client.headObject(
+                                    head ->
+                                            head.bucket(StorageUris.getBucket(uri))
+                                                    .key(StorageUris.getKey(uri))));
+            return false;
+        } catch (IOException | UncheckedIOException | SdkException e) {
+            return e instanceof AwsServiceException || isStoreResponding(uri);
         }
     }
 

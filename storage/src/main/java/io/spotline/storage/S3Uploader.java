@@ -191,7 +191,7 @@ final class S3Uploader {
             throws IOException {
         String bucket = StorageUris.getBucket(uri);
         String key = StorageUris.getKey(uri);
-        progress.allowLongStall();
+        progress.recordCompletionStart();
         try {
             var response =
                     client.completeMultipartUpload(
