@@ -130,3 +130,6 @@ These changes of tests accompany the fixes of exports and multipart uploads. The
 | Test | Change |
 | --- | --- |
 | `StalledUploadTest.repeatsAMultipartCompletionWithoutExtendingItsTimeout` | The held reply is never released, and the upload must end. It allows four probes instead of none, as the test of a PUT does, because any request can stall under load. |
+| `ExportContract.leavesNoMarkerIfKilledAfterAnOverlappingDeletion` | The deletion uses a real listing, from just after the first copy, instead of one that omits staged objects by name. It covers both markers, and both cases fail without the fix. |
+| `ExportContract.withdrawsItsMarkersFromAReusedDestination` | Two more cases write the marker after the deletion of its source, so `withdrawMarkers` must delete it. |
+| The checker's `check_exports` | A completed export may have only a staged marker that was written after `_SUCCESS`, as by a former leader. |

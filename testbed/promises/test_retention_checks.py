@@ -217,6 +217,20 @@ class RetentionCheckTest(HistoryTestCase):
             create_request("COPY_OBJECT", f"{EXPORT}final/part-00000.txt", 19.4),
         )
 
+    def test_accepts_only_a_late_staged_marker_in_a_completed_export(self) -> None:
+        name = ".spotline-export-1"
+        staging = create_request("PUT_OBJECT", EXPORT + name, 19.1)
+        self.events += [
+            staging,
+            create_request("COPY_OBJECT", f"{EXPORT}_SUCCESS", 19.5),
+            ExportRead("job", 19.2, 19.3, False, {name: ""}),
+        ]
+        self.assertEqual({}, find_violations(History(self.events)))
+        self.export_read.files[name] = ""
+        self.assert_violation("exports", "has the staged marker")
+        staging.start, staging.end = 20.5, 20.6
+        self.assertEqual({}, find_violations(History(self.events)))
+
     def test_rejects_wrong_exported_file(self) -> None:
         read = ExportRead("job", 19, 19.1, False, {"final/part-00000.txt": "other"})
         self.assert_violation("exports", "differs from the output", read)

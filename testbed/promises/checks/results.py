@@ -49,6 +49,18 @@ def find_early_marker(timeline: Timeline, job: Job, names: list[str]) -> Iterato
         yield f"{job}: the export's marker was written before one of its files"
 
 
+def is_late_staged_marker(timeline: Timeline, job: Job, name: str) -> bool:
+    """A former leader can stage a marker after its successor has deleted those of the export."""
+    prefix = f"{EXPORT_PREFIX}{job.submission.key}/"
+    staged_writes = timeline.writes.get(prefix + name, [])
+    marker_writes = timeline.writes.get(prefix + SUCCESS_MARKER_NAME, [])
+    if not (staged_writes and marker_writes):
+        return timeline.was_store_stopped(job.submission.time, math.inf)
+    return max(write.end for write in staged_writes) > min(
+        map(get_earliest_effect_time, marker_writes)
+    )
+
+
 def check_exports(timeline: Timeline) -> Iterator[str]:
     """An export has only files of its output, all of them before its marker, and completes."""
     for job in timeline.jobs:
@@ -71,9 +83,13 @@ def check_exports(timeline: Timeline) -> Iterator[str]:
         yield from find_early_marker(timeline, job, names)
         for read in reads:
             for name, digest in read.files.items():
-                if (
+                if name.startswith(STAGED_MARKER_PREFIX):
+                    if read.start > min(
+                        completion_times, default=math.inf
+                    ) and not is_late_staged_marker(timeline, job, name):
+                        yield f"{job}: the completed export has the staged marker={name}"
+                elif (
                     name not in EXPORT_METADATA_NAMES
-                    and not name.startswith(STAGED_MARKER_PREFIX)
                     and output_files.get(name) != digest
                 ):
                     yield f"{job}: the exported file={name} differs from the output"

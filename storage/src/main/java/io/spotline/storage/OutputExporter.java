@@ -97,29 +97,33 @@ public final class OutputExporter {
                 });
         List<OutputManifest.Entry> missingFiles =
                 manifest.files().stream().filter(file -> !intactFiles.contains(file)).toList();
-        if (!missingFiles.isEmpty()) {
-            ObjectInfo marker = copiesByPath.get(SUCCESS_MARKER_NAME);
-            if (marker != null) {
-                checkClaim();
-                store.deleteVersion(marker);
+        byte[] manifestJson = manifest.convertToPlainLayout().encodeJson();
+        try (var markers =
+                new StagedMarkers(store, prefix, () -> checkDestination(sourcesByPath.keySet()))) {
+            if (!missingFiles.isEmpty()) {
+                // A deletion that lists one of the new files then lists these objects too.
+                markers.stageMarker(OutputLayout.MANIFEST_NAME, manifestJson);
+                markers.stageMarker(SUCCESS_MARKER_NAME, new byte[0]);
+                ObjectInfo marker = copiesByPath.get(SUCCESS_MARKER_NAME);
+                if (marker != null) {
+                    checkClaim();
+                    store.deleteVersion(marker);
+                }
+                copyFiles(missingFiles, sourcesByPath);
             }
-            copyFiles(missingFiles, sourcesByPath);
+            checkDestination(sourcesByPath.keySet());
+            // Those of a process that was killed.
+            store.abortUploads(
+                    prefix, uri -> sourcesByPath.containsKey(uri.substring(prefix.length())));
+            writeMarkers(markers, manifestJson);
+            markers.deleteAllStagedObjects();
         }
-        checkClaim();
-        checkDestination(sourcesByPath.keySet());
-        // Those of a process that was killed.
-        store.abortUploads(
-                prefix, uri -> sourcesByPath.containsKey(uri.substring(prefix.length())));
-        writeMarkers();
         return findProgress().orElseThrow();
     }
 
-    private void writeMarkers() throws IOException {
-        StagedMarkers markers = new StagedMarkers(store, prefix, this::checkClaim);
-        markers.deleteStagedObjects();
+    private void writeMarkers(StagedMarkers markers, byte[] manifestJson) throws IOException {
         try {
-            if (!markers.writeMarker(
-                    OutputLayout.MANIFEST_NAME, manifest.convertToPlainLayout().encodeJson())) {
+            if (!markers.writeMarker(OutputLayout.MANIFEST_NAME, manifestJson)) {
                 throw new OutputConflictException(prefix, "it has the manifest of another commit");
             }
             markers.writeMarker(SUCCESS_MARKER_NAME, new byte[0]);
@@ -131,18 +135,18 @@ public final class OutputExporter {
     }
 
     /**
-     * Deletes this export's manifest, unless an upload of the same output has completed the
-     * destination, and a success marker that has no manifest.
+     * Deletes this export's manifest, unless an export or upload of the same output has completed
+     * the destination, and a success marker that has no manifest.
      */
     private void withdrawMarkers() throws IOException {
         Map<String, ObjectInfo> objectsByPath = listDestination();
-        boolean isUploaded =
-                !objectsByPath.containsKey(DestinationClaim.NAME)
+        boolean hasAllFiles =
+                (!objectsByPath.containsKey(DestinationClaim.NAME) || claim.isHeld())
                         && manifest.files().stream()
                                 .allMatch(file -> objectsByPath.containsKey(file.path()));
         ObjectInfo manifestObject = objectsByPath.get(OutputLayout.MANIFEST_NAME);
         if (manifestObject != null
-                && !isUploaded
+                && !hasAllFiles
                 && OutputManifest.findManifest(store, prefix)
                         .equals(Optional.of(manifest.convertToPlainLayout()))) {
             store.deleteVersion(manifestObject);
@@ -205,6 +209,7 @@ public final class OutputExporter {
     }
 
     private void checkDestination(Set<String> expectedPaths) throws IOException {
+        checkClaim();
         Set<String> paths = listDestination().keySet();
         if (!paths.containsAll(expectedPaths)) {
             throw new OutputConflictException(prefix, "files were deleted during the export");
@@ -287,22 +292,24 @@ public final class OutputExporter {
 
     private Map<String, ObjectInfo> claimDestination() throws IOException {
         new CommittedOutputs(store).checkWritable(prefix + DestinationClaim.NAME);
-        if (OutputManifest.findManifest(store, prefix)
-                .filter(present -> !present.commitId().equals(manifest.commitId()))
-                .isPresent()) {
+        Optional<OutputManifest> present = OutputManifest.findManifest(store, prefix);
+        if (present.filter(other -> !other.commitId().equals(manifest.commitId())).isPresent()) {
             throw new OutputConflictException(prefix, "it has the manifest of another commit");
         }
+        // A deletion misses the markers that this export has written since its listing.
+        Set<String> ownMarkerPaths =
+                present.equals(Optional.of(manifest.convertToPlainLayout()))
+                        ? Set.of(OutputLayout.MANIFEST_NAME, SUCCESS_MARKER_NAME)
+                        : Set.of();
         // The S3 console represents an empty directory as an object named like the prefix.
         boolean isEmpty =
                 store.listPage(prefix, true, null).objects().stream()
+                        .map(object -> object.uri().substring(prefix.length()))
                         .allMatch(
-                                object ->
-                                        object.uri().equals(prefix)
-                                                || object.uri()
-                                                        .startsWith(
-                                                                prefix
-                                                                        + StagedMarkers
-                                                                                .NAME_PREFIX));
+                                path ->
+                                        path.isEmpty()
+                                                || path.startsWith(StagedMarkers.NAME_PREFIX)
+                                                || ownMarkerPaths.contains(path));
         if (!isEmpty && store.findObject(prefix + DestinationClaim.NAME).isEmpty()) {
             throw new OutputConflictException(
                     prefix, "it holds objects that no export has written");

@@ -2,6 +2,9 @@ package io.spotline.storage;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,14 +13,12 @@ import org.slf4j.LoggerFactory;
  * Writes the manifest and the success marker of an export. S3 has no PUT that is conditional on
  * another key, but a copy requires its source. Each marker is therefore copied from an object in
  * the destination, whose deletion prevents the write of a paused process.
- *
- * @param prefix the destination, with a final slash
  */
-record StagedMarkers(ObjectStore store, String prefix, ClaimCheck claim) {
+final class StagedMarkers implements AutoCloseable {
     @FunctionalInterface
-    interface ClaimCheck {
-        /** Throws unless the export holds the destination's claim. */
-        void checkClaim() throws IOException;
+    interface DestinationCheck {
+        /** Throws unless the destination has the export's claim and all of its files. */
+        void checkDestination() throws IOException;
     }
 
     static final String NAME_PREFIX = DestinationClaim.NAME + "-";
@@ -25,40 +26,66 @@ record StagedMarkers(ObjectStore store, String prefix, ClaimCheck claim) {
     private static final Logger LOGGER = LoggerFactory.getLogger(StagedMarkers.class);
     private static final int MAX_ATTEMPT_COUNT = 100;
 
+    private final ObjectStore store;
+    private final String prefix;
+    private final DestinationCheck check;
+    private final String ownUriPrefix;
+    private final Map<String, String> stagedUrisByName = new HashMap<>();
+    private int stagedObjectCount;
+
+    /** {@code prefix} is the destination, with a final slash. */
+    StagedMarkers(ObjectStore store, String prefix, DestinationCheck check) {
+        this.store = store;
+        this.prefix = prefix;
+        this.check = check;
+        ownUriPrefix = prefix + NAME_PREFIX + UUID.randomUUID() + "-";
+    }
+
+    /** Creates the source of the marker {@code name}, unless it has an unused one. */
+    void stageMarker(String name, byte[] content) throws IOException {
+        if (!stagedUrisByName.containsKey(name)) {
+            String stagedUri = ownUriPrefix + stagedObjectCount++;
+            store.putBytes(stagedUri, content);
+            stagedUrisByName.put(name, stagedUri);
+        }
+    }
+
     /**
      * Creates the object {@code name} unless it exists, and returns whether it now has {@code
-     * content}.
+     * content}. The destination is checked before and after the write.
      */
     boolean writeMarker(String name, byte[] content) throws IOException {
         String uri = prefix + name;
         // Each concurrent export can delete the staged object once.
         for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
-            claim.checkClaim();
             try {
-                return Arrays.equals(store.readBytes(uri), content);
+                boolean hasContent = Arrays.equals(store.readBytes(uri), content);
+                check.checkDestination();
+                return hasContent;
             } catch (ObjectNotFoundException _) {
-                copyThroughStagedObject(uri, content);
+                stageMarker(name, content);
+                // Proves that the staged object precedes any deletion of the claim or the files.
+                check.checkDestination();
+                store.copyIfSourceExists(
+                        Objects.requireNonNull(stagedUrisByName.remove(name)), uri);
             }
         }
         throw new StorageException(
                 uri, "%s is absent after %d copy requests".formatted(uri, MAX_ATTEMPT_COUNT), null);
     }
 
-    private void copyThroughStagedObject(String uri, byte[] content) throws IOException {
-        String stagedUri = prefix + NAME_PREFIX + UUID.randomUUID();
-        store.putBytes(stagedUri, content);
-        try {
-            // Proves that the staged object precedes any deletion of the claim.
-            claim.checkClaim();
-            store.copyIfSourceExists(stagedUri, uri);
-        } finally {
-            deleteObjects(stagedUri);
-        }
+    /** Also deletes the staged objects of killed and paused exports. */
+    void deleteAllStagedObjects() throws IOException {
+        deleteObjects(prefix + NAME_PREFIX);
+        stagedObjectCount = 0;
     }
 
-    /** Deletes the staged objects of killed and paused exports. */
-    void deleteStagedObjects() throws IOException {
-        deleteObjects(prefix + NAME_PREFIX);
+    /** Deletes the staged objects of this export. */
+    @Override
+    public void close() throws IOException {
+        if (stagedObjectCount > 0) {
+            deleteObjects(ownUriPrefix);
+        }
     }
 
     private void deleteObjects(String uriPrefix) throws IOException {

@@ -28,6 +28,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,8 +37,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What every store must do for a copy, and every S3 store for an export. */
 interface ExportContract extends AssembledFilesContract {
@@ -261,10 +263,16 @@ interface ExportContract extends AssembledFilesContract {
                 .containsOnly("deleteVersion");
     }
 
+    /** A copy between shards is not atomic: it writes even after the deletion of its source. */
     @ParameterizedTest
-    @ValueSource(strings = {"_manifest.json", "_SUCCESS"})
+    @CsvSource({
+        "_manifest.json, true",
+        "_SUCCESS, true",
+        "_manifest.json, false",
+        "_SUCCESS, false"
+    })
     default void withdrawsItsMarkersFromAReusedDestination(
-            String markerName, @TempDir Path directory) throws IOException {
+            String markerName, boolean isCopyAtomic, @TempDir Path directory) throws IOException {
         commitOutput("out", 1);
         commitOutput("other", 2);
         new OutputReader(getStore()).downloadOutput(getBaseUri() + "out", directory);
@@ -291,9 +299,13 @@ interface ExportContract extends AssembledFilesContract {
             InvocationHandler replaceBeforeMarker =
                     (_, method, arguments) -> {
                         if (isWriteOf(prefix + markerName, method, arguments)) {
+                            byte[] content = getStore().readBytes((String) arguments[0]);
                             getStore().deletePrefix(prefix);
                             laterWriter.execute();
                             expectedPaths.addAll(listPaths("plain"));
+                            if (!isCopyAtomic) {
+                                getStore().putIfAbsent(prefix + markerName, content);
+                            }
                         }
                         return invokeStore(method, arguments);
                     };
@@ -330,38 +342,76 @@ interface ExportContract extends AssembledFilesContract {
         assertThat(listPaths("plain")).isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(
-            "Only a running export withdraws a marker whose staged object a deletion missed")
-    default void leavesNoMarkerIfKilledAfterAnOverlappingDeletion() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"_manifest.json", "_SUCCESS"})
+    default void leavesNoMarkerIfKilledAfterAnOverlappingDeletion(String markerName)
+            throws IOException {
         commitOutput("out", 1);
         String prefix = getBaseUri() + "plain/";
+        Set<String> listedPaths = ConcurrentHashMap.newKeySet();
         AtomicBoolean isKilled = new AtomicBoolean();
         InvocationHandler killAfterMarker =
                 (_, method, arguments) -> {
-                    if (isWriteOf(prefix + "_SUCCESS", method, arguments)) {
-                        // The deletion listed the destination before the marker was staged.
+                    if (isWriteOf(prefix + markerName, method, arguments)) {
                         getStore()
                                 .deleteObjects(
-                                        listPaths("plain").stream()
-                                                .filter(
-                                                        path ->
-                                                                !path.startsWith(
-                                                                        ".spotline-export-"))
-                                                .map(path -> prefix + path)
-                                                .toList());
+                                        listedPaths.stream().map(path -> prefix + path).toList());
                         invokeStore(method, arguments);
                         isKilled.set(true);
                     }
                     if (isKilled.get()) {
                         throw new IllegalStateException("killed");
                     }
-                    return invokeStore(method, arguments);
+                    Object result = invokeStore(method, arguments);
+                    // The deletion lists the destination at the earliest time that it has a file.
+                    synchronized (listedPaths) {
+                        if (method.getName().equals("copyObject") && listedPaths.isEmpty()) {
+                            listedPaths.addAll(listPaths("plain"));
+                        }
+                    }
+                    return result;
                 };
 
         assertThatThrownBy(() -> exportThroughProxy(killAfterMarker)).hasMessage("killed");
 
-        assertThat(listPaths("plain")).doesNotContain("_SUCCESS");
+        assertThat(listPaths("plain")).doesNotContain("_SUCCESS", markerName);
+    }
+
+    @Test
+    default void repeatsAnExportOfWhichOnlyTheMarkersRemain() throws IOException {
+        commitOutput("out", 1);
+        exportOutput("out", "plain");
+        for (String path : listPaths("plain")) {
+            if (!path.startsWith("_")) {
+                getStore().deleteObject(getBaseUri() + "plain/" + path);
+            }
+        }
+
+        assertThat(exportOutput("out", "plain").copiedFileCount()).isEqualTo(4);
+
+        assertThat(listPaths("plain")).contains("_SUCCESS");
+        assertThat(Globs.expandGlob(getStore(), getBaseUri() + "plain/**")).hasSize(4);
+    }
+
+    @Test
+    default void writesNoMarkerIntoAnUnfinishedRepetitionOfItself() throws IOException {
+        commitOutput("out", 1);
+        String prefix = getBaseUri() + "plain/";
+        AtomicBoolean isReplaced = new AtomicBoolean();
+        InvocationHandler replaceAfterFileCheck =
+                (_, method, arguments) -> {
+                    if (method.getName().equals("abortUploads") && !isReplaced.getAndSet(true)) {
+                        byte[] claim = getStore().readBytes(prefix + ".spotline-export");
+                        getStore().deletePrefix(prefix);
+                        getStore().putBytes(prefix + ".spotline-export", claim);
+                    }
+                    return invokeStore(method, arguments);
+                };
+
+        assertThatThrownBy(() -> exportThroughProxy(replaceAfterFileCheck))
+                .isInstanceOf(OutputConflictException.class);
+
+        assertThat(listPaths("plain")).containsExactly(".spotline-export");
     }
 
     private static boolean isWriteOf(String uri, Method method, Object[] arguments) {
