@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -139,8 +140,11 @@ public final class LocalFiles {
         try {
             Files.createDirectory(directory);
         } catch (FileAlreadyExistsException _) {
-            if (Files.exists(directory, LinkOption.NOFOLLOW_LINKS)
-                    && !Files.isDirectory(directory)) {
+            // A directory that another thread deletes meanwhile is a NoSuchFileException.
+            if (!Files.isDirectory(directory)
+                    && !Files.readAttributes(
+                                    directory, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+                            .isDirectory()) {
                 throw new NotDirectoryException(directory + " is not a directory");
             }
         }
