@@ -197,6 +197,19 @@ class CommandsIT {
     }
 
     @Test
+    void sendsARequestThatWouldExceedTheLimitWithIndentation() {
+        SubmitRequest.Builder request = SubmitRequest.newBuilder();
+        // An entry has 32 bytes, with its quotes, colon and comma.
+        for (int index = 0; index < SizeLimits.MAX_REQUEST_BYTES / 32 - 100; index++) {
+            request.putArguments("%026d".formatted(index), "");
+        }
+
+        // Only the leader notices that the request names no release.
+        assertThatThrownBy(() -> cluster.client.submitJob(request.build()))
+                .hasMessageContaining("release");
+    }
+
+    @Test
     void refusesUnknownJob() throws Exception {
         assertThat(launcher.runCommand("status", "0123456789abcdef").expectExitCode(3).errors())
                 .contains("0123456789abcdef");

@@ -277,7 +277,11 @@ public final class ApiClient implements AutoCloseable {
 
     private String sendMessage(String method, String path, Message message)
             throws IOException, InterruptedException {
-        String json = JsonFormat.printer().preservingProtoFieldNames().print(message);
+        String json =
+                JsonFormat.printer()
+                        .preservingProtoFieldNames()
+                        .omittingInsignificantWhitespace()
+                        .print(message);
         BodyPublisher body = BodyPublishers.ofString(json);
         // The server's refusal can be lost when it closes the connection during the upload.
         CommandException.checkLimit(
