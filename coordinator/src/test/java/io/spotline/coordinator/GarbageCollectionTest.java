@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class GarbageCollectionTest extends SingleMemberFixture {
@@ -53,6 +55,31 @@ class GarbageCollectionTest extends SingleMemberFixture {
         assertError(group.postJob(lateRequest), "bad_jar", "has not been uploaded");
         group.submitJob("late");
         assertThat(jar).as("a deleted name is never used again").doesNotExist();
+    }
+
+    @Test
+    void keepsTheJarOfASubmissionThatIsListingItsInputs() throws Exception {
+        group.stopMember(0);
+        group.collectionInterval = Duration.ofMillis(100);
+        group.startAllMembers();
+        // This job keeps the cluster busy until the listing has begun.
+        String jobId = group.submitJob("other");
+        Path input = Files.writeString(directory.resolve("input.txt"), "line");
+        AtomicBoolean isFirstLookup = new AtomicBoolean(true);
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith("/input.txt") && isFirstLookup.getAndSet(false)) {
+                        group.cancelJob(jobId);
+                        for (int index = 0; index < 8; index++) {
+                            awaitCollection();
+                        }
+                    }
+                };
+
+        String laterJobId =
+                group.submitJob(group.createRequestWithInputs("output", List.of(input)));
+
+        assertThat(group.listJobIds()).contains(laterJobId);
     }
 
     /** A collection ends with the deletion of the logs of unlisted jobs. */

@@ -17,11 +17,13 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +44,39 @@ class SubmissionTest extends SingleMemberFixture {
                 group.postJob(request.toBuilder().putArguments("a", "b")),
                 "idempotency_conflict",
                 "key of output");
+    }
+
+    @Test
+    void refusesAnOutputThatIsPublishedWhileTheInputsAreListed() throws Exception {
+        Path input = Files.writeString(directory.resolve("input.txt"), "line");
+        Path output = directory.resolve("output");
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith("/input.txt")) {
+                        Files.writeString(Files.createDirectories(output).resolve("part"), "row");
+                    }
+                };
+
+        assertError(
+                group.postJob(group.createRequestWithInputs("output", List.of(input))),
+                "output_exists",
+                "already exists");
+    }
+
+    @Test
+    void examinesAnAncestorOfTheInputsOncePerSubmission() throws Exception {
+        Path sampleDirectory = Files.createDirectories(directory.resolve("raw/run/sample"));
+        List<Path> inputs = new ArrayList<>();
+        for (int index = 0; index < 10; index++) {
+            inputs.add(Files.writeString(sampleDirectory.resolve(index + ".txt"), "line"));
+        }
+        AtomicInteger lookupCount = new AtomicInteger();
+        group.store.lookupListener =
+                uri -> lookupCount.addAndGet(uri.endsWith("/raw/.spotline-export") ? 1 : 0);
+
+        group.submitJob(group.createRequestWithInputs("output", inputs));
+
+        assertThat(lookupCount).hasValue(1);
     }
 
     @Test

@@ -317,6 +317,22 @@ public final class TestGroup implements AutoCloseable {
         return callLeader("POST", "/v1/jobs", request.build());
     }
 
+    /** Returns a request with one sink for each of {@code inputs}. */
+    SubmitRequest.Builder createRequestWithInputs(String outputPath, List<Path> inputs)
+            throws Exception {
+        SubmitRequest.Builder request = createRequest(outputPath);
+        Stage sink = request.getGraph().getStages(0);
+        StageGraph.Builder graph = request.getGraphBuilder().clearStages();
+        for (Path input : inputs) {
+            graph.addStages(
+                    sink.toBuilder()
+                            .setOutputName("rows" + graph.getStagesCount())
+                            .setSource(
+                                    Source.newBuilder().setGlob(StorageUris.formatFileUri(input))));
+        }
+        return request;
+    }
+
     String submitJob(SubmitRequest.Builder request) throws Exception {
         return parseReply(postJob(request), JobReport.newBuilder()).getJobId();
     }

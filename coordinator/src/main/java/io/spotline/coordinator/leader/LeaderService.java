@@ -72,6 +72,7 @@ public final class LeaderService {
         long jobId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         JobSubmitted submission = context.planner().createSubmission(request, jobId);
         awaitRestoredState();
+        context.planner().getJars().beginRequest();
         try {
             if (state.findJobByIdempotencyKey(request.getIdempotencyKey()).isEmpty()) {
                 commitSubmission(submission);
@@ -82,6 +83,8 @@ public final class LeaderService {
             if (state.findJobByIdempotencyKey(request.getIdempotencyKey()).isEmpty()) {
                 throw e;
             }
+        } finally {
+            context.planner().getJars().endRequest();
         }
         Optional<JobMetadata> keyOwner = state.findJobByIdempotencyKey(request.getIdempotencyKey());
         if (keyOwner.isPresent() && keyOwner.get().getJobId() != jobId) {
@@ -99,45 +102,59 @@ public final class LeaderService {
     private void commitSubmission(JobSubmitted submission)
             throws IOException, InterruptedException {
         JobDefinition definition = submission.getDefinition();
-        if (state.findOutputOwner(definition.getOutputUri()).isEmpty()) {
-            JobSubmitted pinned =
-                    ResumptionPlanner.addResumption(
-                            context.planner().pinInputs(submission, state.getJarGeneration()),
-                            state,
-                            context.store());
-            int groupEpoch = leader.getMember().getGroup().getGroupEpoch();
-            RecordOutcome outcome =
-                    appender.commitRecord(
-                            leader.getClock()
-                                    .createRecord(definition.getJobId())
-                                    .setJobSubmitted(
-                                            pinned.toBuilder()
-                                                    .setGroupEpoch(groupEpoch)
-                                                    .setHasOutputMarker(
-                                                            !StorageUris.isS3Uri(
-                                                                    definition.getOutputUri()))));
-            if (outcome == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
-                return;
-            }
-            if (outcome == RecordOutcome.RECORD_OUTCOME_DATA_RELEASED) {
-                throw ResumptionPlanner.createRefusal(
-                        submission.getOptions().getResumedJobId(),
-                        "its data has just expired or been deleted");
-            }
-            if (outcome == RecordOutcome.RECORD_OUTCOME_JAR_EXPIRED) {
-                throw ErrorCode.BAD_JAR.createException(
-                        "jar " + definition.getJarSha256() + " has expired; upload it again");
-            }
+        checkOutput(definition.getOutputUri());
+        JobSubmitted pinned =
+                ResumptionPlanner.addResumption(
+                        context.planner().pinInputs(submission, state.getJarGeneration()),
+                        state,
+                        context.store());
+        // Another job can have published and ended while the inputs were listed.
+        checkOutput(definition.getOutputUri());
+        int groupEpoch = leader.getMember().getGroup().getGroupEpoch();
+        RecordOutcome outcome =
+                appender.commitRecord(
+                        leader.getClock()
+                                .createRecord(definition.getJobId())
+                                .setJobSubmitted(
+                                        pinned.toBuilder()
+                                                .setGroupEpoch(groupEpoch)
+                                                .setHasOutputMarker(
+                                                        !StorageUris.isS3Uri(
+                                                                definition.getOutputUri()))));
+        if (outcome == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
+            return;
         }
+        if (outcome == RecordOutcome.RECORD_OUTCOME_DATA_RELEASED) {
+            throw ResumptionPlanner.createRefusal(
+                    submission.getOptions().getResumedJobId(),
+                    "its data has just expired or been deleted");
+        }
+        if (outcome == RecordOutcome.RECORD_OUTCOME_JAR_EXPIRED) {
+            throw ErrorCode.BAD_JAR.createException(
+                    "jar " + definition.getJarSha256() + " has expired; upload it again");
+        }
+        throw createReservationRefusal(definition.getOutputUri());
+    }
+
+    /** Reads the reservation first, because a job publishes before it releases its output. */
+    private void checkOutput(String outputUri) throws IOException, InterruptedException {
+        if (state.findOutputOwner(outputUri).isPresent()) {
+            throw createReservationRefusal(outputUri);
+        }
+        context.planner().checkOutputIsAbsent(outputUri);
+    }
+
+    private RequestRefusedException createReservationRefusal(String outputUri)
+            throws IOException, InterruptedException {
         String owner =
-                state.findOutputOwner(definition.getOutputUri())
+                state.findOutputOwner(outputUri)
                         .map(ownerId -> "job " + Identifiers.formatId(ownerId))
                         .orElse("another job");
         // The reservation must not vanish in a recovery.
         awaitDecision();
-        throw ErrorCode.OUTPUT_RESERVED.createException(
+        return ErrorCode.OUTPUT_RESERVED.createException(
                 "output %s equals, contains or is inside the output that %s has reserved"
-                        .formatted(definition.getOutputUri(), owner));
+                        .formatted(outputUri, owner));
     }
 
     private static void checkSameSubmission(JobMetadata existing, JobSubmitted repeated)

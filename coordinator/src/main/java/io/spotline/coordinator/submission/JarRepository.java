@@ -42,7 +42,7 @@ public final class JarRepository {
     private final Path temporaryDirectory;
     private final SequencedMap<String, Set<String>> entryNamesBySha256 = new LinkedHashMap<>();
     private final AtomicBoolean wasRequested = new AtomicBoolean();
-    private final AtomicInteger transferCount = new AtomicInteger();
+    private final AtomicInteger activeRequestCount = new AtomicInteger();
 
     public JarRepository(ObjectStore store, StoreLayout layout, Path temporaryDirectory) {
         this.store = store;
@@ -52,8 +52,18 @@ public final class JarRepository {
 
     /** Returns whether a request has used a jar since the previous call, or still uses one. */
     public boolean pollActivity() {
-        boolean isTransferring = transferCount.get() > 0;
-        return wasRequested.getAndSet(false) || isTransferring;
+        boolean isInUse = activeRequestCount.get() > 0;
+        return wasRequested.getAndSet(false) || isInUse;
+    }
+
+    /** Keeps the cluster from counting as idle until the matching {@link #endRequest}. */
+    public void beginRequest() {
+        activeRequestCount.incrementAndGet();
+    }
+
+    public void endRequest() {
+        wasRequested.set(true);
+        activeRequestCount.decrementAndGet();
     }
 
     public boolean hasJars(long generation) throws IOException {
@@ -116,7 +126,7 @@ public final class JarRepository {
 
     /** A fault of the local disk, such as a lack of space, is a reason to repeat the request. */
     private <T> T useTemporaryFile(FileOperation<T> operation) throws IOException {
-        transferCount.incrementAndGet();
+        beginRequest();
         try {
             Path file = Files.createTempFile(temporaryDirectory, null, ".jar");
             try {
@@ -130,8 +140,7 @@ public final class JarRepository {
             throw ErrorCode.DISK_FAILURE.createException(
                     "the leader cannot write the jar to " + temporaryDirectory + ": " + e);
         } finally {
-            wasRequested.set(true);
-            transferCount.decrementAndGet();
+            endRequest();
         }
     }
 

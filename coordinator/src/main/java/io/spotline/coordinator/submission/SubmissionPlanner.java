@@ -28,8 +28,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Turns a request into a {@code job_submitted} record, or refuses it. Thread-safe. */
 public final class SubmissionPlanner {
@@ -171,26 +173,30 @@ public final class SubmissionPlanner {
         return normalized;
     }
 
-    /** Checks the output and the jar in the store, and returns the submission with its splits. */
-    public JobSubmitted pinInputs(JobSubmitted submission, long currentJarGeneration)
-            throws IOException {
-        JobDefinition definition = submission.getDefinition();
-        if (new OutputPublisher(store).isOutputPresent(definition.getOutputUri())) {
+    /** Refuses an output that exists, or is inside a committed one. */
+    public void checkOutputIsAbsent(String outputUri) throws IOException {
+        if (new OutputPublisher(store).isOutputPresent(outputUri)) {
             throw ErrorCode.OUTPUT_EXISTS.createException(
-                    "output " + definition.getOutputUri() + " already exists");
+                    "output " + outputUri + " already exists");
         }
         try {
-            new CommittedOutputs(store)
-                    .checkWritable(StorageUris.joinUri(definition.getOutputUri(), "*"));
+            new CommittedOutputs(store).checkWritable(StorageUris.joinUri(outputUri, "*"));
         } catch (OutputConflictException e) {
             throw ErrorCode.OUTPUT_EXISTS.createException(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Checks the jar in the store, and returns the submission with its splits. */
+    public JobSubmitted pinInputs(JobSubmitted submission, long currentJarGeneration)
+            throws IOException {
+        JobDefinition definition = submission.getDefinition();
         long jarGeneration = jars.findGeneration(currentJarGeneration, definition.getJarSha256());
         jars.checkClass(jarGeneration, definition.getJarSha256(), definition.getClassName());
         StageGraph.Builder graph = submission.getGraph().toBuilder();
         // Sources with the same glob must see the same versions of the same objects.
         Map<String, List<InputSplit>> objectsByGlob = new HashMap<>(Map.of("", List.of()));
         LocalInputs localInputs = new LocalInputs(store);
+        Set<String> plainDirectoryUris = new HashSet<>();
         long fileCount = 0;
         long planBytes = submission.getSerializedSize();
         for (int stageIndex = 0; stageIndex < graph.getStagesCount(); stageIndex++) {
@@ -201,7 +207,7 @@ public final class SubmissionPlanner {
             Source source = graph.getStages(stageIndex).getSource();
             List<InputSplit> objects = objectsByGlob.get(source.getGlob());
             if (objects == null) {
-                objects = listInputs(source.getGlob(), localInputs);
+                objects = listInputs(source.getGlob(), localInputs, plainDirectoryUris);
                 objectsByGlob.put(source.getGlob(), objects);
             }
             fileCount += objects.size();
@@ -227,10 +233,12 @@ public final class SubmissionPlanner {
                 .build();
     }
 
-    private List<InputSplit> listInputs(String glob, LocalInputs localInputs) throws IOException {
+    private List<InputSplit> listInputs(
+            String glob, LocalInputs localInputs, Set<String> plainDirectoryUris)
+            throws IOException {
         List<InputSplit> objects;
         try {
-            objects = CommittedInputs.expandGlob(store, glob, localInputs);
+            objects = CommittedInputs.expandGlob(store, glob, localInputs, plainDirectoryUris);
         } catch (ObjectNotFoundException e) {
             throw ErrorCode.MISSING_INPUT.createException("input " + glob + ": " + e.getMessage());
         } catch (IllegalArgumentException e) {

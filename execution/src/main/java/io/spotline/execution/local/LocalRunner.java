@@ -247,7 +247,9 @@ public final class LocalRunner {
         List<InputSplit> objects = new ArrayList<>();
         if (!source.getGlob().isEmpty()) {
             String glob = StorageUris.resolveGlob(source.getGlob(), Path.of(""));
-            objects.addAll(CommittedInputs.expandGlob(store, glob, new LocalInputs(store)));
+            objects.addAll(
+                    CommittedInputs.expandGlob(
+                            store, glob, new LocalInputs(store), new HashSet<>()));
             if (objects.isEmpty()) {
                 throw new FileNotFoundException("No file matches glob=" + glob);
             }

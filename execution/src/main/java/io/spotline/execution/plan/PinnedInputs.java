@@ -24,6 +24,7 @@ import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -222,6 +223,7 @@ public final class PinnedInputs {
                             store,
                             StorageUris.resolveGlob(glob, Path.of("")),
                             localInputs,
+                            new HashSet<>(),
                             _ -> {});
             if (objects.isEmpty()) {
                 throw new IllegalArgumentException("No file matches glob=" + glob);

@@ -46,9 +46,11 @@ public final class CommittedInputs {
      * Like {@link #convertToSplits} for {@link Globs#expandGlob}, which finds the outputs on S3.
      */
     public static List<InputSplit> expandGlob(
-            ObjectStore store, String glob, LocalInputs localInputs) throws IOException {
+            ObjectStore store, String glob, LocalInputs localInputs, Set<String> plainDirectoryUris)
+            throws IOException {
         Set<String> outputUris = new HashSet<>();
-        List<ObjectInfo> objects = Globs.expandGlob(store, glob, localInputs, outputUris::add);
+        List<ObjectInfo> objects =
+                Globs.expandGlob(store, glob, localInputs, plainDirectoryUris, outputUris::add);
         return new CommittedInputs(
                         store, uri -> !StorageUris.isS3Uri(uri) || outputUris.contains(uri))
                 .convertObjects(objects);
