@@ -101,10 +101,10 @@ public final class PartitionStore implements AutoCloseable {
         }
     }
 
-    /** Returns whether other programs have taken most of the budget's free space. */
+    /** Returns whether other programs have taken a part of the budget's free space. */
     public boolean lacksBudgetedSpace() {
         return directory.getRoot().toFile().getUsableSpace()
-                < (budgetBytes - usedBytes.get() - retainedBytes) / 2;
+                < budgetBytes - usedBytes.get() - retainedBytes;
     }
 
     /** {@code evictor} frees up to the given number of used bytes, which no job needs. */
