@@ -345,15 +345,20 @@ final class JobPublisher {
         attempts.verifyParts();
         // The end of the tenure must not interrupt the withdrawal of a stale manifest.
         CompletableFuture<Boolean> publication = new CompletableFuture<>();
-        Thread.startVirtualThread(
-                () -> {
-                    try {
-                        publisher.publishOutput(commit, decision.getStagingName(), attempts);
-                        publication.complete(true);
-                    } catch (IOException | RuntimeException | Error e) {
-                        publication.completeExceptionally(e);
-                    }
-                });
+        // On a blocked mount, a virtual thread would keep its carrier thread.
+        Thread.ofPlatform()
+                .daemon()
+                .name("publication")
+                .start(
+                        () -> {
+                            try {
+                                publisher.publishOutput(
+                                        commit, decision.getStagingName(), attempts);
+                                publication.complete(true);
+                            } catch (IOException | RuntimeException | Error e) {
+                                publication.completeExceptionally(e);
+                            }
+                        });
         try {
             Futures.awaitResult(publication);
         } catch (ObjectNotFoundException e) {
