@@ -8,6 +8,6 @@
 - **Rejected:** Copying `_SUCCESS` from the claim. It would not be empty, and the claim of a repeated export has the same ETag.
 - **Cost:** Four more listings of the destination. A killed export leaves two hidden objects until it is repeated.
 - **No fix is possible** for a deletion that removes files after the marker is written, or before it removes the staged objects, or that listed the destination before the export was started. S3 has no write that is conditional on several keys.
-- **Test:** `ExportContract.leavesNoMarkerIfKilledAfterAnOverlappingDeletion`, `writesNoMarkerIntoAnUnfinishedRepetitionOfItself`
+- **Test:** `ExportContract.leavesNoMarkerIfKilledAfterAnOverlappingDeletion`, `writesNoMarkerIntoAnUnfinishedRepetitionOfItself`, `repeatsAnExportOfWhichOnlyTheMarkersRemain`. `leavesNoMarkerAfterADeletionThatEndsAfterTheExport` is expected to fail.
 
-Found by an independent tester (a model) of outputs. Fixed.
+Found by an independent tester (a model) of outputs. Partly fixed.

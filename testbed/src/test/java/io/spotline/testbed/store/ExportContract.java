@@ -39,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What every store must do for a copy, and every S3 store for an export. */
 interface ExportContract extends AssembledFilesContract {
@@ -375,6 +376,25 @@ interface ExportContract extends AssembledFilesContract {
         assertThatThrownBy(() -> exportThroughProxy(killAfterMarker)).hasMessage("killed");
 
         assertThat(listPaths("plain")).doesNotContain("_SUCCESS", markerName);
+    }
+
+    @Test
+    @ExpectedToFail("S3 cannot make a marker depend on the continued existence of other keys")
+    default void leavesNoMarkerAfterADeletionThatEndsAfterTheExport() throws IOException {
+        commitOutput("out", 1);
+        String prefix = getBaseUri() + "plain/";
+        List<String> listedPaths = new CopyOnWriteArrayList<>();
+        exportThroughProxy(
+                (_, method, arguments) -> {
+                    if (isWriteOf(prefix + "_manifest.json", method, arguments)) {
+                        listedPaths.addAll(listPaths("plain"));
+                    }
+                    return invokeStore(method, arguments);
+                });
+
+        getStore().deleteObjects(listedPaths.stream().map(path -> prefix + path).toList());
+
+        assertThat(listPaths("plain")).doesNotContain("_SUCCESS");
     }
 
     @Test
