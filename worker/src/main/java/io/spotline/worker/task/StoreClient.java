@@ -26,12 +26,14 @@ public final class StoreClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreClient.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration DEFAULT_MOUNT_TIMEOUT = Duration.ofSeconds(20);
     private static final int MAX_FAILURE_COUNT = 3;
     private static final String CREDENTIALS_PACKAGE = "software.amazon.awssdk.auth.credentials.";
 
     private final WorkerLoop loop;
     private final EventSink events;
     private final ObjectStore store;
+    private final Duration mountTimeout;
     private final AtomicReference<@Nullable String> clusterUri = new AtomicReference<>();
     private volatile boolean isReachable = true;
     private volatile @Nullable StoreIdentityCheck identityCheck;
@@ -47,17 +49,62 @@ public final class StoreClient implements AutoCloseable {
     }
 
     public StoreClient(WorkerLoop loop, EventSink events) {
+        this(loop, events, ObjectStores.createDefault(), DEFAULT_MOUNT_TIMEOUT);
+    }
+
+    StoreClient(WorkerLoop loop, EventSink events, ObjectStore store, Duration mountTimeout) {
         this.loop = loop;
         this.events = events;
-        store = ObjectStores.createDefault();
+        this.store = store;
+        this.mountTimeout = mountTimeout;
     }
 
     /** From now on, a store without {@code identity} is unavailable. */
     void setIdentity(StoreIdentity identity) {
         StoreIdentityCheck check = identityCheck;
         if (check == null || !check.hasIdentity(identity)) {
-            identityCheck = new StoreIdentityCheck(identity);
+            check = new StoreIdentityCheck(identity);
+            identityCheck = check;
+            if (!StorageUris.isS3Uri(identity.getUri())) {
+                scheduleMountCheck(identity.getUri(), check);
+            }
         }
+    }
+
+    /** Repeats until {@code check} is replaced, with at most one lookup in progress. */
+    private void scheduleMountCheck(String uri, StoreIdentityCheck check) {
+        loop.scheduleAction(
+                mountTimeout.dividedBy(4),
+                () -> {
+                    if (check == identityCheck) {
+                        checkMount(uri, () -> scheduleMountCheck(uri, check));
+                    }
+                });
+    }
+
+    /**
+     * A call on a blocked mount neither returns nor fails, and a transfer may take any time. So a
+     * lookup of {@code uri} that exceeds {@link #mountTimeout} starts the outage.
+     */
+    private void checkMount(String uri, Runnable returnListener) {
+        AtomicBoolean hasReturned = new AtomicBoolean();
+        loop.runBlocking(
+                () -> {
+                    try {
+                        store.findObject(uri);
+                    } catch (IOException e) {
+                        LOG.debug("The lookup of {} failed, so the mount does not block", uri, e);
+                    }
+                    hasReturned.set(true);
+                    loop.postAction(returnListener);
+                });
+        loop.scheduleAction(
+                mountTimeout,
+                () -> {
+                    if (!hasReturned.get()) {
+                        beginOutage(uri, "The store's mount blocks the lookup of " + uri);
+                    }
+                });
     }
 
     private void verifyIdentity() throws IOException {
