@@ -15,8 +15,10 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,19 +56,27 @@ final class JobFinisher {
             switch (record.getRecordCase()) {
                 case JOB_SUBMITTED ->
                         startTask(
+                                leader::startTask,
                                 committed,
                                 job -> leader.getPublisher().markOutput(job.getDefinition()));
                 case COMMIT_DECIDED ->
                         startTask(
+                                leader::startTask,
                                 committed,
                                 job ->
                                         leader.getPublisher()
                                                 .publishJob(job, record.getCommitDecided()));
                 case CHECKPOINT_RELEASED ->
-                        startTask(committed, job -> deleteCheckpoint(job.getDefinition(), record));
+                        startTask(
+                                leader::startVirtualTask,
+                                committed,
+                                job -> deleteCheckpoint(job.getDefinition(), record));
                 case JOB_ENDED -> {
                     leader.getPublisher().removeJob(record.getJobId());
-                    startTask(committed, job -> cleanJob(job.getDefinition(), record));
+                    startTask(
+                            leader::startVirtualTask,
+                            committed,
+                            job -> cleanJob(job.getDefinition(), record));
                 }
                 default -> {}
             }
@@ -78,11 +88,11 @@ final class JobFinisher {
         void runTask(JobSubmitted job) throws IOException, InterruptedException;
     }
 
-    private void startTask(StateRecord decision, JobTask task) {
+    private void startTask(Consumer<Leader.Task> taskStarter, StateRecord decision, JobTask task) {
         state.findActiveSubmission(decision.getRecord().getJobId())
                 .ifPresent(
                         job ->
-                                leader.startTask(
+                                taskStarter.accept(
                                         () -> {
                                             leader.getDecisions()
                                                     .awaitLogged(decision.getSequence());
@@ -91,7 +101,7 @@ final class JobFinisher {
     }
 
     private void deleteCheckpoint(JobDefinition job, MetadataRecord release)
-            throws InterruptedException {
+            throws IOException, InterruptedException {
         String directoryUri =
                 StorageUris.joinUri(
                         context.layout().getCheckpointUri(job.getJobId()),
@@ -165,15 +175,28 @@ final class JobFinisher {
         }
     }
 
-    private void retryDeletion(JobDefinition job, Deletion deletion) throws InterruptedException {
-        while (!tryDeletion(job, deletion)) {
+    private void retryDeletion(JobDefinition job, Deletion deletion)
+            throws IOException, InterruptedException {
+        while (!tryDeletionOnPlatformThread(job, deletion)) {
             Thread.sleep(DELETION_RETRY_DELAY);
+        }
+    }
+
+    /** If the task throws, the tenure ends, which interrupts the caller. */
+    private boolean tryDeletionOnPlatformThread(JobDefinition job, Deletion deletion)
+            throws IOException, InterruptedException {
+        deletionPermits.acquire();
+        try {
+            CompletableFuture<Boolean> result = new CompletableFuture<>();
+            leader.startTask(() -> result.complete(tryDeletion(job, deletion)));
+            return Futures.awaitResult(result);
+        } finally {
+            deletionPermits.release();
         }
     }
 
     /** Returns false if the store is unavailable. Other errors are left to the next pass. */
     private boolean tryDeletion(JobDefinition job, Deletion deletion) throws InterruptedException {
-        deletionPermits.acquire();
         try {
             deletion.deleteObjects();
             return true;
@@ -186,8 +209,6 @@ final class JobFinisher {
                     Identifiers.formatId(job.getJobId()),
                     e.toString());
             return !(e instanceof StoreUnavailableException);
-        } finally {
-            deletionPermits.release();
         }
     }
 }

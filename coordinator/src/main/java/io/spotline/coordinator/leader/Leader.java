@@ -62,7 +62,10 @@ final class Leader {
 
     private final ExecutorService tasks =
             Executors.newThreadPerTaskExecutor(
-                    Thread.ofVirtual().name("leader-task-", 0).factory());
+                    Thread.ofPlatform().daemon().name("leader-task-", 0).factory());
+    private final ExecutorService virtualTasks =
+            Executors.newThreadPerTaskExecutor(
+                    Thread.ofVirtual().name("leader-virtual-task-", 0).factory());
     private volatile @Nullable SchedulerLoop loop;
     private volatile boolean isClosed;
     private @Nullable Thread schedulerThread;
@@ -315,10 +318,24 @@ final class Leader {
         return currentLoop == null ? fallback : currentLoop.queryScheduler(query, fallback);
     }
 
-    /** Runs {@code task} on a virtual thread until the tenure ends. Its failure ends the tenure. */
+    /**
+     * Runs {@code task} on a platform thread until the tenure ends. Its failure ends the tenure.
+     */
     void startTask(Task task) {
+        executeTask(tasks, task);
+    }
+
+    /**
+     * Like {@link #startTask}, for tasks of which thousands can wait. {@code task} must not call
+     * the store: a file operation on a blocked mount would keep one of the few carrier threads.
+     */
+    void startVirtualTask(Task task) {
+        executeTask(virtualTasks, task);
+    }
+
+    private void executeTask(ExecutorService executor, Task task) {
         try {
-            tasks.execute(() -> runGuarded(task));
+            executor.execute(() -> runGuarded(task));
         } catch (RejectedExecutionException e) {
             LOG.debug("the next leader will start the task", e);
         }
@@ -402,6 +419,7 @@ final class Leader {
         decisions.close();
 
         tasks.shutdownNow();
+        virtualTasks.shutdownNow();
         appenderThread.join();
     }
 }

@@ -4,6 +4,6 @@
  * the next from the replicated records.
  *
  * <p>One thread owns the scheduler, one appends to Raft and one to the decision log. Publication
- * and cleanup run on virtual threads, and act only on decisions that are in the decision log.
+ * and cleanup run on other threads, and act only on decisions that are in the decision log.
  */
 package io.spotline.coordinator.leader;

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -31,6 +32,10 @@ import org.apache.ratis.protocol.RaftPeer;
  * descriptor, and one initial member id per address that only one disk can ever claim.
  */
 public final class GroupRegistry {
+    // The leader repeats its request, and each probe keeps a thread while the mount blocks.
+    private static final int MAX_CONCURRENT_PROBE_COUNT = 16;
+
+    private final Semaphore probePermits = new Semaphore(MAX_CONCURRENT_PROBE_COUNT);
     private final ClusterStore store;
     private final StoreLayout layout;
     private final DecisionLog decisionLog;
@@ -101,10 +106,14 @@ public final class GroupRegistry {
 
     /** Throws unless this coordinator can read from and write to its cluster's store. */
     public void probeStore() throws IOException {
-        if (!store.hasIdentity()) {
+        if (!store.hasIdentity() || !probePermits.tryAcquire()) {
             throw new StoreUnavailableException(layout.storeUri(), null);
         }
-        store.putIfAbsent(layout.getProbeUri(), createClaimToken());
+        try {
+            store.putIfAbsent(layout.getProbeUri(), createClaimToken());
+        } finally {
+            probePermits.release();
+        }
     }
 
     /** Of two conditional writes of one object with different content, one at most may succeed. */

@@ -40,7 +40,9 @@ public final class RestServer implements AutoCloseable {
     private final List<Route> routes;
     private final LeaderForwarder forwarder;
     private final HttpServer server;
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    // A file operation on a blocked mount would keep the carrier of a virtual thread.
+    private final ExecutorService executor =
+            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("rest-", 0).factory());
 
     /** Serves HTTP on a loopback {@code address}, and HTTPS on any other. */
     public RestServer(
