@@ -60,4 +60,10 @@ public final class RetainedResults {
                 .filter(index -> graph.getStages(index).getWritesSegments())
                 .findFirst();
     }
+
+    /** Returns the stage's compute time, in which a command counts once for each of its cores. */
+    public static long sumSlotMicros(Stage plan, StageCompleted completion) {
+        return Math.max(1, plan.getCommandResources().getCoreCount())
+                * completion.getComputeMicrosList().stream().mapToLong(Long::longValue).sum();
+    }
 }

@@ -87,8 +87,7 @@ final class RetentionService {
                         .filter(index -> objectIds.get(index) != 0)
                         .mapToLong(completion::getStoredBytes)
                         .sum();
-        long computeMicros =
-                completion.getComputeMicrosList().stream().mapToLong(Long::longValue).sum();
+        long computeMicros = RetainedResults.sumSlotMicros(stage.getPlan(), completion);
         job.setCompletedStageCount(job.getCompletedStageCount() + 1)
                 .setComputeSeconds(job.getComputeSeconds() + computeMicros / 1e6)
                 .setStoredBytes(job.getStoredBytes() + (double) storedBytes);

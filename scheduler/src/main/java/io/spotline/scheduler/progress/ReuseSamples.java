@@ -78,7 +78,9 @@ final class ReuseSamples {
         Candidate cheapest = null;
         for (Partition partition : stage.partitions) {
             double rebuildMicros =
-                    wideMicros + (double) partition.computeMicros + TASK_OVERHEAD_MICROS;
+                    wideMicros
+                            + (double) stage.demand.coreCount() * partition.computeMicros
+                            + TASK_OVERHEAD_MICROS;
             for (Partition input : stage.inputEdges.findNarrowPartitions(partition.task)) {
                 rebuildMicros += getCosts(input.stage)[input.index];
             }

@@ -1,6 +1,7 @@
 package io.spotline.scheduler.state;
 
 import io.spotline.protocol.RetainedResults;
+import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.Resumption;
 import io.spotline.protocol.message.ReuseOrder;
 import io.spotline.protocol.message.StageReuse;
@@ -32,23 +33,20 @@ public final class JobReuse {
     /** The task of each stage whose sample has been rebuilt. */
     public final Map<Integer, Integer> sampledTaskIndexesByStage = new HashMap<>();
 
-    JobReuse(Resumption resumption) {
-        this.resumption = resumption;
+    JobReuse(JobSubmitted submission) {
+        resumption = submission.getResumption();
         stageIndexes =
                 IntStream.range(0, resumption.getStagesCount())
                         .filter(index -> getStage(index).getResult().hasCompletion())
                         .boxed()
                         .toList();
         computeMicros =
-                resumption.getStagesList().stream()
-                        .flatMap(
-                                stage ->
-                                        stage
-                                                .getResult()
-                                                .getCompletion()
-                                                .getComputeMicrosList()
-                                                .stream())
-                        .mapToLong(Long::longValue)
+                stageIndexes.stream()
+                        .mapToLong(
+                                index ->
+                                        RetainedResults.sumSlotMicros(
+                                                submission.getGraph().getStages(index),
+                                                getStage(index).getResult().getCompletion()))
                         .sum();
         isAwaitingFiles = !stageIndexes.isEmpty();
         isUnchecked = isAwaitingFiles;

@@ -191,7 +191,7 @@ public final class JobRun {
         graph.getStagesBuilderList().stream()
                 .filter(Stage.Builder::hasSource)
                 .forEach(stage -> stage.getSourceBuilder().clearTasks());
-        this.reuse = new JobReuse(submission.getResumption());
+        this.reuse = new JobReuse(submission);
         JobStart.Builder start =
                 JobStart.newBuilder()
                         .setHasOutputMarker(

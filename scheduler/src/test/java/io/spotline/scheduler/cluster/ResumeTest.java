@@ -54,7 +54,7 @@ class ResumeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void advisesARerunOnlyForAJobOfThisRelease(boolean isUpgraded) {
-        startResumedJob(isUpgraded ? "0.3.0" : Releases.CURRENT.getName());
+        startResumedJob(isUpgraded ? "0.3.0" : Releases.CURRENT.getName(), 1);
         reportFiles(1, JOB_ID, 0, 1, 2);
         reportFiles(2, JOB_ID);
 
@@ -62,6 +62,14 @@ class ResumeTest {
 
         assertThat(cluster.findFailure().orElseThrow().getMessage())
                 .endsWith(isUpgraded ? "without --resume" : "add --rerun 0");
+    }
+
+    @Test
+    void countsAllCoresOfAReusedCommandAsReused() {
+        startResumedJob(Releases.CURRENT.getName(), 4);
+
+        assertThat(cluster.createReport().getReusedComputeSeconds()).isEqualTo(1.200012);
+        assertThat(cluster.createReport().getComputeSeconds()).isZero();
     }
 
     @Test
@@ -172,10 +180,10 @@ class ResumeTest {
     }
 
     private void startResumedJob() {
-        startResumedJob(Releases.CURRENT.getName());
+        startResumedJob(Releases.CURRENT.getName(), 1);
     }
 
-    private void startResumedJob(String releaseName) {
+    private void startResumedJob(String releaseName, int coreCount) {
         cluster.addWorker(1, 4);
         cluster.addWorker(2, 4);
         JobSubmitted.Builder submission = JobSubmitted.newBuilder();
@@ -191,6 +199,11 @@ class ResumeTest {
                 .addStagesBuilder()
                 .setOutputKind(OutputKind.OUTPUT_KIND_SINK)
                 .addInputsBuilder();
+        submission
+                .getGraphBuilder()
+                .getStagesBuilder(0)
+                .getCommandResourcesBuilder()
+                .setCoreCount(coreCount);
         submission.getGraphBuilder().getCapturedStateBuilder().setReleaseName(releaseName);
         submission
                 .getResumptionBuilder()
