@@ -10,10 +10,23 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens the kinds of stored data that release 0.3.0 introduced. See {@link FrozenReleaseIT}. */
 class FrozenRetentionIT {
     private static final int RUNS_STAGE_INDEX = 35;
+
+    @Test
+    @ExpectedToFail("The list does not compare the release that planned a job")
+    void listsNoRetainedJobThatCannotBeResumed(@TempDir Path directory) throws Exception {
+        FrozenCluster.extractFixtures("0.3.0", directory);
+        try (FrozenCluster cluster = new FrozenCluster(directory)) {
+            cluster.startCoordinator();
+
+            String jobId = FrozenReleaseIT.findJob(cluster, "completed").getJobId();
+            assertThat(cluster.client.listRetainedJobs().toString()).doesNotContain(jobId);
+        }
+    }
 
     @Test
     void opensRetainedDataTaskLogsAndRuns(@TempDir Path directory) throws Exception {

@@ -125,6 +125,25 @@ class MarkerCreatorTest {
         assertThat(new OutputMarker(getOutputUri(), JOB_ID).isVolumeMarked()).isTrue();
     }
 
+    @Test
+    @ExpectedToFail("The bare mount point counts as the job's volume")
+    void marksTheVolumeThatIsMountedAfterTheSubmission() throws IOException {
+        Files.createDirectory(directory.resolve("volume"));
+        unmountVolume();
+        StateRecord.Builder marking = StateRecord.newBuilder();
+        marking.getRecordBuilder()
+                .setOutputMarked(true)
+                .setOutputParentIdentity(
+                        MarkerCreator.createMarker(new JobMetadata(List.of(createSubmission())))
+                                .orElseThrow());
+        Files.move(directory.resolve("volume"), directory.resolve("covered"));
+        Files.move(directory.resolve("unmounted"), directory.resolve("volume"));
+
+        MarkerCreator.createMarker(new JobMetadata(List.of(createSubmission(), marking.build())));
+
+        assertThat(new OutputMarker(getOutputUri(), JOB_ID).isVolumeMarked()).isTrue();
+    }
+
     /** The roots of all volumes of one type have the same inode number. */
     @Test
     void mountPointHasNoIdentity() throws IOException {

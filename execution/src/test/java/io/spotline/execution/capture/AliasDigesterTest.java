@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AliasDigesterTest {
     private final ValueDigester digester =
@@ -15,6 +16,16 @@ class AliasDigesterTest {
     void traversesTheSameCapturedValuesOnce() {
         assertThat(compareTraversals(captureValues(table, 1), captureValues(table, 2)).isReusable())
                 .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("A traversal is reused only if all captured objects are the same")
+    void traversesASharedTableOnceBesideARecordOfEachStage() {
+        AliasDigester second =
+                compareTraversals(
+                        captureValues(table, new long[] {1}), captureValues(table, new long[] {2}));
+
+        assertThat(second.isReusable()).isFalse();
     }
 
     @Test
