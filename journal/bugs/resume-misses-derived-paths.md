@@ -8,5 +8,6 @@ of a file under `$(dirname "$FASTA")`, or of one that a table of over 1 MiB list
   has a data file, and so does a path in the first MiB of a larger text. `$PWD` is not substituted, and `/usr/sbin` counts as `/usr/bin` does.
 - **Open:** An installed script that uses its own location
   and any computed path runs again. The creation of a named but unused directory fails the resumed job (`ignoresTheCreationOfAnUnusedDirectory`).
+  An empty directory cannot count as absent, since `[ -d DIR ]` tells them apart, and the worker's check comes too late to run the stage again instead.
 - **Cost:** [Some unchanged stages run again](unchanged-stages-are-no-longer-reused.md).
 - **Tests:** `ScriptCorpusTest.noticesAnEditOfAFileWithADerivedPrefix`, `pathInALargeTablePreventsReuse` and `computedNameInADirectoryPreventsReuse`.

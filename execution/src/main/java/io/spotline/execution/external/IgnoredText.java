@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 final class IgnoredText {
     private static final Pattern COMMENT_LINE = Pattern.compile("\\s*+(#(?!!|include)|// )");
     private static final Pattern TRAILING_COMMENT = Pattern.compile("\\s#++\\s[^;|]*+$");
+    private static final Pattern EXPANSION = Pattern.compile("\\$?\\{|\\$\\(|`");
     private static final Pattern LITERAL_QUOTE = Pattern.compile("\\\\.|(?<=\\w)'(?=[a-z]{1,2} )");
     private static final Pattern QUOTED_STRING = Pattern.compile("'[^']*+'|\"[^\"]*+\"");
     private static final Pattern QUOTE = Pattern.compile("['\"]");
@@ -57,15 +58,16 @@ final class IgnoredText {
     }
 
     private static String removeComment(String line) {
-        // In a here-document, a line such as ##reference=$(cat FILE) is expanded.
+        // In a here-document or an f-string, a line such as ##reference=$(cat FILE) is expanded.
         if (COMMENT_LINE.matcher(line).lookingAt()) {
-            return line.contains("$(") ? line.substring(line.indexOf("$(")) : "";
+            Matcher expansion = EXPANSION.matcher(line);
+            return expansion.find() ? line.substring(expansion.start()) : "";
         }
         Matcher comment = TRAILING_COMMENT.matcher(line);
         return comment.find()
                         && hasBalancedQuotes(line.substring(0, comment.start()))
                         && hasBalancedQuotes(comment.group())
-                        && !comment.group().contains("$(")
+                        && !EXPANSION.matcher(comment.group()).find()
                 ? line.substring(0, comment.start())
                 : line;
     }

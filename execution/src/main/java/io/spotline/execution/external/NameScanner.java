@@ -1,7 +1,5 @@
 package io.spotline.execution.external;
 
-import static io.spotline.protocol.ProgramVersions.UNPROVEN_NAME;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,8 +18,17 @@ final class NameScanner {
 
     private static final Pattern PARENT_OR_WILDCARD =
             Pattern.compile(
-                    "\\.\\./|[/'\"]\\.\\.[^.]|parent\\.parent|parents\\[|dirname.*dirname"
+                    "\\.\\./|[/'\"]\\.\\.[^.]|\\b(cd|pushd) +\\.\\.|pardir|parent\\.parent|parents\\[|dirname.*dirname"
                             + "|(\\$\\w++|[})])\"?/[\\w./-]*+\"?[*?${]|\\*\\.[a-z]|glob\\b|(list|scan|iter|open|read)dir");
+
+    /** With pwd, a shell only computes the directory's path. */
+    private static final Pattern DIRECTORY_CHANGE =
+            Pattern.compile("\\b(cd|pushd|chdir|setwd)\\b(?!.*\\bpwd\\b)");
+
+    private static final Pattern QUOTED_TEXT = Pattern.compile("'[^'\\n]*+'");
+    private static final Pattern EXPANSION = Pattern.compile("[*?\\[]|\\$\\{?[1-9A-Za-z_@]");
+    private static final Pattern PARENT_IMPORT =
+            Pattern.compile("\\b(from|import|require\\w*+)[ (]++['\"]?\\.\\.");
 
     /** The keys of {@link ProgramDependencies}. */
     final Set<String> keys = new LinkedHashSet<>();
@@ -60,13 +67,46 @@ final class NameScanner {
         }
     }
 
+    /**
+     * Returns whether installed {@code texts} can read files that {@link #addAdjacentFiles} does
+     * not find. One of them can pass its location to another.
+     */
+    static boolean canReachOtherFiles(List<ScriptText> texts) {
+        List<ScriptText> scripts = texts.stream().filter(ScriptText::canBeCode).toList();
+        return scripts.stream().anyMatch(script -> PARENT_IMPORT.matcher(script.code).find())
+                || (scripts.stream().anyMatch(script -> script.usesOwnLocation)
+                        && scripts.stream().anyMatch(NameScanner::canLeaveOrListDirectory));
+    }
+
+    private static boolean canLeaveOrListDirectory(ScriptText script) {
+        return !script.parentLookups.isEmpty()
+                || PARENT_OR_WILDCARD.matcher(script.code).find()
+                || (DIRECTORY_CHANGE.matcher(script.code).find()
+                        && EXPANSION
+                                .matcher(QUOTED_TEXT.matcher(script.code).replaceAll(""))
+                                .find());
+    }
+
     /** Adds what the text names relative to {@code directory}, which holds it or its importer. */
     void addAdjacentFiles(Path directory) throws IOException {
-
-        if (text.usesOwnLocation && PARENT_OR_WILDCARD.matcher(text.code).find()) {
-            keys.add(UNPROVEN_NAME);
+        if (text.words.contains("require") || text.words.contains("import")) {
+            for (Path parent = directory.getParent(); parent != null; parent = parent.getParent()) {
+                findFiles(parent.resolve("node_modules"), false)
+                        .forEach(file -> keys.add(file.toString()));
+            }
         }
         findFiles(directory, text.usesOwnLocation).forEach(file -> keys.add(file.toString()));
+    }
+
+    /** Adds {@code file} with each extension that the text names, as in ${0%.sh}.conf. */
+    void addFilesWithStem(Path file) throws IOException {
+        String stem = FileDigests.getStem(FileDigests.getFileName(file));
+        for (String name : FileDigests.listNames(file.resolveSibling("."))) {
+            if (name.startsWith(stem + ".")
+                    && text.words.contains(name.substring(name.lastIndexOf('.')))) {
+                keys.add(file.resolveSibling(name).toString());
+            }
+        }
     }
 
     /** If the text {@code computesPaths} in the directory, prefixes and directories count too. */

@@ -78,8 +78,9 @@ final class ProgramDependencies {
         } catch (IOException | InvalidPathException _) {
             addKey(UNPROVEN_NAME);
         }
-        if (exceedsSizeLimit(
-                files.stream().filter(file -> !file.toString().equals(key)).toList())) {
+        if (NameScanner.canReachOtherFiles(texts)
+                || exceedsSizeLimit(
+                        files.stream().filter(file -> !file.toString().equals(key)).toList())) {
             addKey(UNPROVEN_NAME);
         }
     }
@@ -196,6 +197,10 @@ final class ProgramDependencies {
             for (Path directory : scriptDirectories) {
                 scanner.addAdjacentFiles(directory);
             }
+        }
+        if (text.usesOwnLocation) {
+            scanner.addFilesWithStem(file);
+            scanner.addFilesWithStem(realFile);
         }
         scanner.keys.forEach(this::addKey);
         texts.add(text);

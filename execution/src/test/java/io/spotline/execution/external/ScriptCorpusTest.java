@@ -84,6 +84,9 @@ class ScriptCorpusTest {
                 "FILE=ROOT/data/panel_2.txt; cat ${FILE%_*}_1.txt",
                 "Path('ROOT/data/panel_2.txt').with_name('panel_1.txt')",
                 "cd; cat panel_1.txt",
+                "cat <<END\n# panel: `cat ROOT/data/panel_1.txt`\nEND",
+                "cat <<END\nrows # of `cat ROOT/data/panel_1.txt`\nEND",
+                "print(f'''\n##panel={open('ROOT/data/panel_1.txt').read()}\n''')",
                 "import lab",
                 "use Lab::Panel;",
                 "perl -MLab::Panel"
@@ -188,6 +191,56 @@ class ScriptCorpusTest {
 
         writeFile(name, "2");
         assertThat(isCurrent(digests)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "HERE = Path(__file__).parent\nopen(HERE.parent / 'data' / 'panel_1.txt')",
+                "ROOT_PATH = dirname(\n    dirname(__file__)\n)",
+                "open(join(dirname(__file__), os.pardir, 'data', 'panel_1.txt'))",
+                "BIN=$(dirname \"$0\")\ncat $(dirname \"$BIN\")/data/panel_1.txt",
+                "cd \"$(dirname \"$0\")\"\ncd ..\ncat data/panel_1.txt",
+                "cd \"$(dirname \"$0\")\"\ncat chr*",
+                "cd \"$(dirname \"$0\")\"\ncat chr?.bed",
+                "cd \"$(dirname \"$0\")\"\ncat chr$c.bed",
+                "HERE=$(dirname \"$0\")\n. \"$HERE/panels.sh\"",
+                "require('../lib/score')",
+                "import { score } from '../lib/score.mjs'",
+                "from ..constants import DEPTH"
+            })
+    void installedScriptThatLeavesOrListsItsDirectoryPreventsReuse(String script)
+            throws IOException {
+        writeFile("tools/panels.sh", "cat \"$HERE\"/panels/*.bed");
+
+        assertThat(recordInstalledScript("tools/run", script))
+                .containsKey(ProgramVersions.UNPROVEN_NAME);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "require('score') | node_modules/score/index.js",
+                ". ${0%.sh}.conf | tools/run.conf",
+                "Path(__file__).with_suffix('.yaml') | tools/run.yaml",
+                "cd $(dirname $0); cat weights | tools/weights",
+                "HERE=$(cd $(dirname ${BASH_SOURCE[0]}) && pwd); cat $HERE/weights $1 | tools/weights"
+            })
+    void noticesAnEditOfAFileThatAnInstalledScriptNames(String script, String name)
+            throws IOException {
+        writeFile(name, "1");
+        Map<String, Long> digests = recordInstalledScript("tools/run", script);
+        assertThat(isReusable(digests)).isTrue();
+
+        writeFile(name, "2");
+        assertThat(isCurrent(digests)).isFalse();
+    }
+
+    private Map<String, Long> recordInstalledScript(String name, String script) throws IOException {
+        return createDigester("none")
+                .digestPrograms(List.of(writeFile(name, script).toString()), List.of());
     }
 
     @Test
