@@ -1,5 +1,7 @@
 package io.spotline.coordinator;
 
+import static io.spotline.coordinator.ScriptedWorker.connectToLeader;
+import static io.spotline.coordinator.ScriptedWorker.createRegistration;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,22 +21,33 @@ import org.junit.jupiter.api.Test;
 class BlockedStoreTest extends SingleMemberFixture {
     @Test
     void callsStoreOnlyOnPlatformThreads() throws Exception {
-        Set<String> virtualThreadUris = ConcurrentHashMap.newKeySet();
+        Set<String> expectedCallerNames =
+                Set.of("StoreProbe", "RestServer", "JobPublisher", "JobFinisher");
         Set<String> callerNames = ConcurrentHashMap.newKeySet();
-        group.store.lookupListener =
-                uri -> {
+        Set<String> methodNames = ConcurrentHashMap.newKeySet();
+        Set<String> virtualThreadMethodNames = ConcurrentHashMap.newKeySet();
+        group.store.callListener =
+                methodName -> {
                     if (Thread.currentThread().isVirtual()) {
-                        virtualThreadUris.add(uri);
+                        virtualThreadMethodNames.add(methodName);
                     }
-                    Stream.of("StoreProbe", "RestServer")
+                    methodNames.add(methodName);
+                    expectedCallerNames.stream()
                             .filter(BlockedStoreTest::isCalledBy)
                             .forEach(callerNames::add);
                 };
 
-        group.submitJob("output");
-        waitUntil("a probe and a request have called the store", () -> callerNames.size() == 2);
+        String jobId = group.submitJob("output");
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            waitUntil("both tasks are leased", () -> worker.tasks.size() == 2);
+            worker.completeTasks(2);
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
+        waitUntil(
+                "all callers have called the store", () -> callerNames.equals(expectedCallerNames));
+        waitUntil("the checkpoints are deleted", () -> methodNames.contains("deletePrefix"));
 
-        assertThat(virtualThreadUris).isEmpty();
+        assertThat(virtualThreadMethodNames).isEmpty();
     }
 
     @Test

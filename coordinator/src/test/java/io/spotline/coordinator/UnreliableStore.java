@@ -9,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Creates clients of the directory store that fail on demand. */
 final class UnreliableStore {
@@ -26,6 +27,9 @@ final class UnreliableStore {
 
     /** Runs before each {@code findObject}. */
     volatile LookupListener lookupListener = _ -> {};
+
+    /** Runs before each call, with the name of its method. */
+    volatile Consumer<String> callListener = _ -> {};
 
     @FunctionalInterface
     interface LookupListener {
@@ -45,6 +49,7 @@ final class UnreliableStore {
     private Object invokeMethod(
             int memberIndex, ObjectStore store, Method method, Object[] arguments)
             throws Throwable {
+        callListener.accept(method.getName());
         boolean isConditionalWrite = method.getName().equals("putIfAbsent");
         if (((isDown || memberIndex == cutOffMemberIndex) && arguments != null)
                 || (refusesConditionalWrites && isConditionalWrite)) {
