@@ -124,7 +124,9 @@ def run_seed(
     if fault_names and configuration.misconfiguration:
         nodes[-1].misconfigure_worker(configuration.misconfiguration)
     for index, node in enumerate(nodes):
-        node.disk_budget = configuration.worker_disk_budget
+        # The only worker of a failure-free run holds the data of the seed's whole fleet.
+        if not has_single_slot:
+            node.disk_budget = configuration.worker_disk_budget
         if node.role == "worker":
             node.has_default_port = configuration.has_default_ports
         if fault_names and configuration.has_mixed_locales and node.role != "store":
