@@ -73,6 +73,29 @@ Chains of up to three cancellations and resumes of the nightly pipeline, HashCha
 data, gave the right bytes in 31 of 31 runs, of which 23 resumed at least once. 12 ran under a revocation every 5 to 10 s and kills of the leader. After all
 retained data had been deleted, no checkpoint object or partition file was left.
 
+### After the fixes of the scan
+
+Measured with the sequencing pipeline and 4 samples, on 3 workers with 1 slot each, on the shared 32-core machine. One function threw, and the fix edited only that function.
+*Repeated* is the resumed job's `recomputed_seconds` plus the failed job's compute that was not reused, as a share of the failed job's compute. All 20 resumed jobs had the bytes of a job without reuse.
+The first three runs preceded the last change of the scan, and the others used 651e7f51.
+
+| Function that failed | Load average | Failed job's compute | Stages reused, of 38 | Repeated on the same workers | Repeated on new workers |
+| --- | --- | --- | --- | --- | --- |
+| The conversion of VCF records | 140 | 106.7 s | 24 | 1.7% | **10.7%** |
+| | 85 | 109.2 s | 25 | 2.5% | 5.3% |
+| | 70 to 100 | 113.2 s | 26 | 2.8% | **22.0%** |
+| | 33 | 91.7 s | 24 | 1.5% | 5.0% |
+| | 60 | 109.1 s | 25 | 1.7% | 5.5% |
+| The VCF header | 60 | 109.8 s | 25 | 2.0% | 7.2% |
+| | 60 | 108.9 s | 25 | 2.1% | 7.4% |
+| The last `map` of the QC table | 140 | 134.6 s | 34 | 4.1% | 5.1% |
+| | 140 | 130.8 s | 32 | 4.7% | 4.6% |
+| | 140 | 131.1 s | 32 | 3.6% | 3.8% |
+
+The goal of 10% held in all runs on the same workers, and in 8 of 10 on new ones. In the run with 10.7%, only samples and their inputs were rebuilt, among them all 76 tasks of `regions`.
+Their recorded times fit the budget of 3%, but they took 11.2 s on new JVMs under that load. The run with 22.0% is unexplained: its report was not kept, and seven further runs did not repeat it.
+Its 23.8 s are close to the whole of `samtools markdup`, which was not an input of an incomplete stage in that run, so a rebuild of that stage for a sample is a guess worth testing.
+
 ## Not done
 
 - The finished tasks of an incomplete stage are not reused.
