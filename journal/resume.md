@@ -76,8 +76,8 @@ retained data had been deleted, no checkpoint object or partition file was left.
 ### After the fixes of the scan
 
 Measured with the sequencing pipeline and 4 samples, on 3 workers with 1 slot each, on the shared 32-core machine. One function threw, and the fix edited only that function.
-*Repeated* is the resumed job's `recomputed_seconds` plus the failed job's compute that was not reused, as a share of the failed job's compute. All 20 resumed jobs had the bytes of a job without reuse.
-The first three runs preceded the last change of the scan, and the others used 651e7f51.
+*Repeated* is the resumed job's `recomputed_seconds` plus the failed job's compute that was not reused, as a share of the failed job's compute. All 22 resumed jobs had the bytes of a job without reuse.
+The first three runs preceded 651e7f51, and only the last one includes the [scan of generated texts](bugs/resume-ignores-generated-configurations.md).
 
 | Function that failed | Load average | Failed job's compute | Stages reused, of 38 | Repeated on the same workers | Repeated on new workers |
 | --- | --- | --- | --- | --- | --- |
@@ -91,9 +91,10 @@ The first three runs preceded the last change of the scan, and the others used 6
 | The last `map` of the QC table | 140 | 134.6 s | 34 | 4.1% | 5.1% |
 | | 140 | 130.8 s | 32 | 4.7% | 4.6% |
 | | 140 | 131.1 s | 32 | 3.6% | 3.8% |
+| | 150 | 128.6 s | 32 | 4.9% | 5.2% |
 
-The goal of 10% held in all runs on the same workers, and in 8 of 10 on new ones. In the run with 10.7%, only samples and their inputs were rebuilt, among them all 76 tasks of `regions`.
-Their recorded times fit the budget of 3%, but they took 11.2 s on new JVMs under that load. The run with 22.0% is unexplained: its report was not kept, and seven further runs did not repeat it.
+The goal of 10% held in all runs on the same workers, and in 9 of 11 on new ones. In the run with 10.7%, only samples and their inputs were rebuilt, among them all 76 tasks of `regions`.
+Their recorded times fit the budget of 3%, but they took 11.2 s on new JVMs under that load. The run with 22.0% is unexplained: its report was not kept, and eight further runs did not repeat it.
 Its 23.8 s are close to the whole of `samtools markdup`, which was not an input of an incomplete stage in that run, so a rebuild of that stage for a sample is a guess worth testing.
 
 ## Not done

@@ -104,15 +104,18 @@ public final class ProgramDigester implements Closeable {
     private Map<String, Long> scanCommand(
             List<ScriptText> fixedArguments, List<ScriptText> extraArguments) throws IOException {
         List<ScriptText> arguments = concatenateLists(fixedArguments, extraArguments);
-        List<ScriptText> varyingTexts =
-                concatenateLists(extraArguments, readGeneratedScripts(arguments));
-        List<ScriptText> fixedTexts =
-                concatenateLists(
-                        fixedArguments,
-                        sideFiles.listTexts(
-                                sideFileDirectory,
-                                concatenateLists(fixedArguments, varyingTexts),
-                                environment));
+        List<ScriptText> sideTexts = sideFiles.listTexts(sideFileDirectory, arguments, environment);
+        List<ScriptText> generatedTexts =
+                readGeneratedTexts(concatenateLists(arguments, sideTexts));
+        if (!generatedTexts.isEmpty()) {
+            sideTexts =
+                    sideFiles.listTexts(
+                            sideFileDirectory,
+                            concatenateLists(arguments, generatedTexts),
+                            environment);
+        }
+        List<ScriptText> varyingTexts = concatenateLists(extraArguments, generatedTexts);
+        List<ScriptText> fixedTexts = concatenateLists(fixedArguments, sideTexts);
         Set<String> keys = new HashSet<>(sideFiles.listLibraries(sideFileDirectory));
         Set<String> argumentKeys = new HashSet<>();
         Set<ScriptText> texts = new HashSet<>(concatenateLists(fixedTexts, varyingTexts));
@@ -151,20 +154,23 @@ public final class ProgramDigester implements Closeable {
         return dependenciesByKey;
     }
 
-    /** Returns the named scripts that the job's function has written to the working directory. */
-    private List<ScriptText> readGeneratedScripts(List<ScriptText> arguments) throws IOException {
-        List<ScriptText> scripts = new ArrayList<>();
+    /**
+     * Returns the files that the job's function has written to the working directory, and that
+     * {@code namingTexts} name. Omits large data, which each process would have to scan.
+     */
+    private List<ScriptText> readGeneratedTexts(List<ScriptText> namingTexts) throws IOException {
+        List<ScriptText> texts = new ArrayList<>();
         for (String name : FileDigests.readNames(workingDirectory)) {
-            if (arguments.stream().anyMatch(argument -> argument.containsName(name))) {
-                Path file = workingDirectory.resolve(name);
-                if (!Files.exists(sideFileDirectory.resolve(name))
-                        && Files.isRegularFile(file)
-                        && ScriptText.isScript(file)) {
-                    scripts.add(ScriptText.readFile(file, environment.variables));
-                }
+            Path file = workingDirectory.resolve(name);
+            if (namingTexts.stream().anyMatch(text -> text.containsName(name))
+                    && !Files.exists(sideFileDirectory.resolve(name))
+                    && Files.isRegularFile(file)
+                    && (Files.size(file) <= ScriptText.MAX_DATA_BYTES
+                            || ScriptText.isScript(file))) {
+                texts.add(ScriptText.readFile(file, environment.variables));
             }
         }
-        return scripts;
+        return texts;
     }
 
     private static List<String> listFixedNames(List<ScriptText> texts) {

@@ -61,7 +61,7 @@ final class ScriptText {
             Pattern.compile(
                     "BASH_SOURCE|\\$\\{0%|(?i:__file__)|__dir|FindBin|sys\\.path\\[0]|import\\.meta|--file=");
     private static final int MAX_POSSIBLE_SCRIPT_BYTES = 64 << 10;
-    private static final int MAX_DATA_BYTES = 1 << 20;
+    static final int MAX_DATA_BYTES = 1 << 20;
     private static final Pattern TABLE_NAME = Pattern.compile(".*\\.[ct]sv");
 
     /** The paths in the headers of these formats describe how the file was made. */

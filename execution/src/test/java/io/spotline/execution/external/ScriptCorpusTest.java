@@ -377,6 +377,22 @@ class ScriptCorpusTest {
                 .containsKey(directory + "/data/panel_1.txt");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "params.conf, REFERENCE=ROOT/data/panel_1.txt",
+        "params.yaml, reference: ROOT/data/panel_1.txt",
+        "files.txt, ROOT/data/panel_1.txt"
+    })
+    void scansATextThatTheFunctionWrites(String name, String content) throws IOException {
+        writeFile("work/" + name, content);
+        writeFile("side/main.sh", "align " + name);
+
+        assertThat(createDigester("none").digestPrograms(List.of("align"), List.of(name)))
+                .containsKey(directory + "/data/panel_1.txt");
+        assertThat(createDigester("side").digestPrograms(List.of("./main.sh"), List.of()))
+                .containsKey(directory + "/data/panel_1.txt");
+    }
+
     @Test
     @ExpectedToFail("The system calls of a command are not traced")
     void noticesAPathThatNoTextContains() throws IOException {

@@ -1,0 +1,9 @@
+# `--resume` ignored a file that a generated configuration names
+
+- **Found by:** an independent tester (a model) of the clients. 0.3.0 had the bug too.
+- **Symptom:** The function of `pipeByKey` wrote `params.conf` or `files.txt` with an absolute path. After an edit of that file, the resumed job published the earlier result.
+- **Cause:** A generated file was examined only if it was a script, and only if an argument named it.
+- **Fix:** Any generated text of up to 1 MiB is examined, also if a side script names it.
+- **Cost:** In a job with retention, each process scans those texts, and the worker hashes the files that they name. Small generated data that names a directory, or over 256 files in all, makes the stage run again.
+- **Test:** `ScriptCorpusTest.scansATextThatTheFunctionWrites`
+- **Open:** Paths in larger generated data, or in the standard input, belong to [the reads that no scanned text names](resume-ignores-external-reads.md).
