@@ -115,18 +115,21 @@ public final class OutputExporter {
             // Those of a process that was killed.
             store.abortUploads(
                     prefix, uri -> sourcesByPath.containsKey(uri.substring(prefix.length())));
-            writeMarkers(markers, manifestJson);
+            writeMarkers(markers, manifestJson, sourcesByPath.keySet());
             markers.deleteAllStagedObjects();
         }
         return findProgress().orElseThrow();
     }
 
-    private void writeMarkers(StagedMarkers markers, byte[] manifestJson) throws IOException {
+    private void writeMarkers(StagedMarkers markers, byte[] manifestJson, Set<String> paths)
+            throws IOException {
         try {
-            if (!markers.writeMarker(OutputLayout.MANIFEST_NAME, manifestJson)) {
+            if (!markers.writeMarker(
+                    OutputLayout.MANIFEST_NAME, manifestJson, () -> checkDestination(paths))) {
                 throw new OutputConflictException(prefix, "it has the manifest of another commit");
             }
-            markers.writeMarker(SUCCESS_MARKER_NAME, new byte[0]);
+            // Once this marker exists, a consumer may move or add files.
+            markers.writeMarker(SUCCESS_MARKER_NAME, new byte[0], this::checkClaim);
         } catch (OutputConflictException e) {
             // A deletion in progress can have missed the staged object.
             withdrawMarkers();

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class StagedMarkers implements AutoCloseable {
     @FunctionalInterface
     interface DestinationCheck {
-        /** Throws unless the destination has the export's claim and all of its files. */
+        /** Throws if the destination was deleted or changed. */
         void checkDestination() throws IOException;
     }
 
@@ -33,7 +33,10 @@ final class StagedMarkers implements AutoCloseable {
     private final Map<String, String> stagedUrisByName = new HashMap<>();
     private int stagedObjectCount;
 
-    /** {@code prefix} is the destination, with a final slash. */
+    /**
+     * {@code prefix} is the destination, with a final slash. {@code check} requires the export's
+     * claim and all of its files.
+     */
     StagedMarkers(ObjectStore store, String prefix, DestinationCheck check) {
         this.store = store;
         this.prefix = prefix;
@@ -52,15 +55,16 @@ final class StagedMarkers implements AutoCloseable {
 
     /**
      * Creates the object {@code name} unless it exists, and returns whether it now has {@code
-     * content}. The destination is checked before and after the write.
+     * content}. The destination is checked before the write, and with {@code finalCheck} after it.
      */
-    boolean writeMarker(String name, byte[] content) throws IOException {
+    boolean writeMarker(String name, byte[] content, DestinationCheck finalCheck)
+            throws IOException {
         String uri = prefix + name;
         // Each concurrent export can delete the staged object once.
         for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
             try {
                 boolean hasContent = Arrays.equals(store.readBytes(uri), content);
-                check.checkDestination();
+                finalCheck.checkDestination();
                 return hasContent;
             } catch (ObjectNotFoundException _) {
                 stageMarker(name, content);

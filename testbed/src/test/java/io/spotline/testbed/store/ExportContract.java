@@ -398,6 +398,27 @@ interface ExportContract extends AssembledFilesContract {
     }
 
     @Test
+    default void keepsItsMarkersIfAConsumerRemovesAFileAfterTheSuccessMarker() throws IOException {
+        commitOutput("out", 1);
+        String prefix = getBaseUri() + "plain/";
+
+        exportThroughProxy(
+                (_, method, arguments) -> {
+                    Object result = invokeStore(method, arguments);
+                    if (isWriteOf(prefix + "_SUCCESS", method, arguments)) {
+                        getStore()
+                                .deleteObject(
+                                        Globs.expandGlob(getStore(), prefix + "**")
+                                                .getFirst()
+                                                .uri());
+                    }
+                    return result;
+                });
+
+        assertThat(listPaths("plain")).contains("_SUCCESS", "_manifest.json");
+    }
+
+    @Test
     default void repeatsAnExportOfWhichOnlyTheMarkersRemain() throws IOException {
         commitOutput("out", 1);
         exportOutput("out", "plain");
