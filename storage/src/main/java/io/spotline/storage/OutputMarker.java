@@ -93,7 +93,13 @@ public final class OutputMarker {
         }
         int parentMode = readMode(parent);
         int outputMode = readMode(outputDirectory);
-        if ((parentMode & ~outputMode & SHARED_WRITE_BITS) == 0) {
+        // The write bit of another group admits none of the parent's group.
+        int sharedMode =
+                Files.getAttribute(parent, "unix:gid")
+                                .equals(Files.getAttribute(outputDirectory, "unix:gid"))
+                        ? outputMode
+                        : outputMode & OTHER_BITS;
+        if ((parentMode & ~sharedMode & SHARED_WRITE_BITS) == 0) {
             StagingDirectory.createDirectoryLike(outputDirectory, directory);
         } else {
             StagingDirectory.createDirectoryLike(parent, directory);
@@ -105,8 +111,8 @@ public final class OutputMarker {
                         NOFOLLOW_LINKS);
             }
         }
-        int outputUserId = readUserId(outputDirectory);
-        int userId = outputUserId == 0 ? readUserId(parent) : outputUserId;
+        int parentUserId = readUserId(parent);
+        int userId = parentUserId == 0 ? readUserId(outputDirectory) : parentUserId;
         if (userId != readUserId(directory)) {
             try {
                 Files.setAttribute(directory, "unix:uid", userId, NOFOLLOW_LINKS);
