@@ -216,6 +216,8 @@ public final class AttemptClassifier {
                                 : HANGING_FACTOR * stage.results.maxTaskMicros);
         return elapsedMicros > timeoutMicros
                 && (attempt.range.getFirst() > 0
-                        || elapsedMicros > timeoutMicros * attempt.task.computeReadAmplification());
+                        || elapsedMicros
+                                > timeoutMicros
+                                        + attempt.task.estimateVerificationMicros(timeoutMicros));
     }
 }

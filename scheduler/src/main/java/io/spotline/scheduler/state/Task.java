@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The computation of one {@link Partition}: its attempts, their failures and their inputs. */
 public final class Task {
+    /** 5 MB/s. */
+    private static final double MAX_VERIFICATION_MICROS_PER_BYTE = 0.2;
+
     public final StageRun stage;
     public final int index;
     public final Partition partition;
@@ -82,12 +85,13 @@ public final class Task {
     }
 
     /**
-     * Returns the ratio of the bytes that the task reads to those of its splits. The task of a
-     * committed file's first split verifies the whole file.
+     * Returns the time to allow for verifying a whole committed file in the task of its first
+     * split, if the task's own splits may take {@code splitMicros}. That time can be mostly
+     * computation.
      */
-    public double computeReadAmplification() {
+    public double estimateVerificationMicros(double splitMicros) {
         if (!stage.plan.hasSource()) {
-            return 1;
+            return 0;
         }
         SourceTask source = stage.plan.getSource().getTasks(index);
         double extraBytes = 0;
@@ -96,7 +100,10 @@ public final class Task {
                 extraBytes += (double) (split.getObjectLength() - split.getEndOffset());
             }
         }
-        return 1 + extraBytes / Math.max(1, StageRun.sumSplitBytes(source));
+        return extraBytes
+                * Math.min(
+                        splitMicros / Math.max(1, StageRun.sumSplitBytes(source)),
+                        MAX_VERIFICATION_MICROS_PER_BYTE);
     }
 
     /** Returns whether one of the attempts has all of its inputs. */

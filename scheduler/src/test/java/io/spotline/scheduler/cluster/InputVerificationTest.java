@@ -17,20 +17,26 @@ class InputVerificationTest {
 
     @Test
     void startsNoSecondAttemptDuringVerification() {
-        assertThat(countAttemptsAfter(TASK_COUNT / 2)).isEqualTo(1);
+        assertThat(countAttemptsAfter(TASK_COUNT / 2, SPLIT_BYTES)).isEqualTo(1);
     }
 
     @Test
     void startsASecondAttemptIfTheVerificationIsSlow() {
-        assertThat(countAttemptsAfter(TASK_COUNT)).isEqualTo(2);
+        assertThat(countAttemptsAfter(TASK_COUNT, SPLIT_BYTES)).isEqualTo(2);
+    }
+
+    /** These splits take their time for computing, since they have few bytes to read. */
+    @Test
+    void allowsLittleTimeForTheVerificationOfASmallFile() {
+        assertThat(countAttemptsAfter(TASK_COUNT / 2, 1024)).isEqualTo(2);
     }
 
     /** Returns the attempts of the first split after the time of {@code totalSplitCount} splits. */
-    private static int countAttemptsAfter(int totalSplitCount) {
+    private static int countAttemptsAfter(int totalSplitCount, long splitBytes) {
         ScriptedCluster cluster = new ScriptedCluster();
         cluster.addWorker(1, TASK_COUNT / 2);
         cluster.addWorker(2, TASK_COUNT / 2);
-        cluster.commitRecord(createSubmission());
+        cluster.commitRecord(createSubmission(splitBytes));
         cluster.advanceTime(SPLIT_MICROS);
         List.copyOf(cluster.leases).stream()
                 .filter(lease -> lease.task().getSplits(0).getStartOffset() > 0)
@@ -43,7 +49,7 @@ class InputVerificationTest {
         return cluster.leases.size();
     }
 
-    private static MetadataRecord.Builder createSubmission() {
+    private static MetadataRecord.Builder createSubmission(long splitBytes) {
         ScriptedCluster template = new ScriptedCluster();
         template.submitChain(1, TASK_COUNT, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
         MetadataRecord.Builder record =
@@ -60,13 +66,13 @@ class InputVerificationTest {
                         .clearTasks();
         for (int index = 0; index < TASK_COUNT; index++) {
             source.addTasksBuilder()
-                    .setEstimatedBytes(SPLIT_BYTES)
+                    .setEstimatedBytes(splitBytes)
                     .addSplitsBuilder()
                     .setUri("s3://bucket/output/rows/rows.txt")
                     .setDigest("01234567")
-                    .setObjectLength(TASK_COUNT * SPLIT_BYTES)
-                    .setStartOffset(index * SPLIT_BYTES)
-                    .setEndOffset((index + 1) * SPLIT_BYTES);
+                    .setObjectLength(TASK_COUNT * splitBytes)
+                    .setStartOffset(index * splitBytes)
+                    .setEndOffset((index + 1) * splitBytes);
         }
         return record;
     }
