@@ -154,14 +154,15 @@ final class JobReporter {
     }
 
     /**
-     * Raises the wall time of a delayed {@code finalReport} to the present, so that it is not below
-     * that of a report from the delay. Half of {@link #MAX_WALL_LAG_SECONDS} needs no correction.
+     * Raises the times of a delayed {@code finalReport} to the present, so that they are not below
+     * those of a report from the delay. Half of {@link #MAX_WALL_LAG_SECONDS} needs no correction.
      */
     void raiseWallTime(long jobId, JobReport.Builder finalReport) {
         JobMetadata job = leader.getState().findJob(jobId).orElse(null);
         if (job == null) {
             return;
         }
+        job.copyLaterAccounting(finalReport);
         long elapsedMicros = leader.getClock().getNowMicros() - job.getSubmission().getTimeMicros();
         double wallSeconds = elapsedMicros / MICROS_PER_SECOND;
         if (wallSeconds - finalReport.getWallSeconds() > MAX_WALL_LAG_SECONDS / 2) {

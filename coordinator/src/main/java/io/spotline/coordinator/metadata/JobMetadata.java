@@ -50,6 +50,14 @@ public record JobMetadata(List<StateRecord> records) {
         return findRecord(RecordCase.JOB_ENDED).isPresent();
     }
 
+    /** Gives {@code report} the times of the job's accounting, if that has a later wall time. */
+    public void copyLaterAccounting(JobReport.Builder report) {
+        findRecord(RecordCase.ACCOUNTING)
+                .map(MetadataRecord::getAccounting)
+                .filter(accounting -> accounting.getWallSeconds() > report.getWallSeconds())
+                .ifPresent(accounting -> copyAccountedTimes(accounting, report));
+    }
+
     /** Gives {@code report} the compute and billed times of {@code accounting}. */
     public static void copyAccountedTimes(JobReport accounting, JobReport.Builder report) {
         report.clearDollarBill()
