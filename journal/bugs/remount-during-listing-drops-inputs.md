@@ -3,8 +3,10 @@
 - Found by: an independent tester (a model) of the core. 0.3.0 has it too.
 - Symptom: With the input's volume unmounted for 0.3 s while the leader expanded a glob, a job counted 15,841 of 20,000 lines and completed.
 - Cause: An absent directory was listed as empty, and an entry that had vanished since `readdir` was skipped.
-- Fix: A glob checks the device and inode of the last listed directory around each listing, and reports an unavailable store if they have changed.
-  A page of a listing starts again if its own directory has changed.
+- Fix: A glob checks the device and inode of the last listed directory around each listing, and is refused if they have changed.
+  A page of a listing starts again if its own directory has changed, and fails if a subdirectory has.
+- Wrong guesses, shown by a tester (a model) of the first fix: It reported an unavailable store, so the client repeated the request and listed the bare mount point.
+  It also checked only the root of a recursive listing, which missed a volume below it.
 - Rejected: Expanding every glob twice doubles the listing on NFS. Failing on any vanished entry refuses a directory in which a program renames temporary files.
 - Cost: Four more `stat` calls per listed directory. An unmount that begins and ends between two consecutive system calls is still unnoticed.
-- Test: `InterruptedListingTest`. Only the tester's script covers the restart of a page, which has no point at which a test can pause it.
+- Test: `InterruptedListingTest`. Only the testers' scripts cover the checks within a page, which has no point at which a test can pause it.

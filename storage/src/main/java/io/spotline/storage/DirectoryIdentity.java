@@ -11,6 +11,15 @@ import java.util.Optional;
  * both give the same error.
  */
 record DirectoryIdentity(Path directory, String fileKey) {
+    /** A directory was replaced or has vanished during its listing. */
+    static final class ChangedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        ChangedException(Path directory) {
+            super(directory + " was unmounted, moved or deleted during the listing");
+        }
+    }
+
     /** Returns empty unless {@code directory} is an accessible directory. */
     static Optional<DirectoryIdentity> findIdentity(Path directory) {
         try {
@@ -22,6 +31,12 @@ record DirectoryIdentity(Path directory, String fileKey) {
                     : Optional.empty();
         } catch (IOException _) {
             return Optional.empty();
+        }
+    }
+
+    void checkUnchanged() throws ChangedException {
+        if (hasChanged()) {
+            throw new ChangedException(directory);
         }
     }
 

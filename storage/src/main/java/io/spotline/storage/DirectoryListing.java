@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -32,6 +34,7 @@ public final class DirectoryListing {
         String rootUri = prefix.substring(0, prefix.lastIndexOf('/') + 1);
         Optional<DirectoryIdentity> root =
                 DirectoryIdentity.findIdentity(StorageUris.getPath(rootUri));
+        Map<Path, DirectoryIdentity> subdirectories = new HashMap<>();
         Set<String> undecodableUris = new HashSet<>();
         addChildren(rootUri, prefix, startAfter, pendingUris, undecodableUris);
         List<ObjectInfo> objects = new ArrayList<>();
@@ -47,6 +50,7 @@ public final class DirectoryListing {
             if (uri.endsWith("/")) {
                 if (recursive && !isLinkCycle(path)) {
                     addChildren(uri, prefix, startAfter, pendingUris, undecodableUris);
+                    checkNestedVolume(path, subdirectories);
                 } else if (!recursive && isAfterStart) {
                     directoryUris.add(uri);
                     lastUri = uri;
@@ -57,7 +61,10 @@ public final class DirectoryListing {
                 continue;
             }
             Optional<ObjectInfo> file = LocalFiles.findFile(path);
-            if (file.isEmpty() && Files.isDirectory(path)) {
+            Optional<DirectoryIdentity> directory =
+                    file.isPresent() ? Optional.empty() : DirectoryIdentity.findIdentity(path);
+            if (directory.isPresent()) {
+                subdirectories.put(path, directory.get());
                 pendingUris.add(uri + "/");
             } else if (isAfterStart && file.isPresent()) {
                 objects.add(new ObjectInfo(uri, file.get().length(), file.get().etag()));
@@ -69,9 +76,20 @@ public final class DirectoryListing {
                 lastUri = uri;
             } else if (file.isEmpty() && root.filter(DirectoryIdentity::hasChanged).isPresent()) {
                 return listPage(prefix, recursive, startAfter, maxCount);
+            } else if (file.isEmpty()) {
+                checkNestedVolume(path, subdirectories);
             }
         }
         return new ListPage(objects, directoryUris, null);
+    }
+
+    /** A deletion leaves the remaining ancestors unchanged, but an unmount uncovers another one. */
+    private static void checkNestedVolume(Path path, Map<Path, DirectoryIdentity> subdirectories)
+            throws DirectoryIdentity.ChangedException {
+        DirectoryIdentity ancestor = subdirectories.get(LocalFiles.findExistingAncestor(path));
+        if (ancestor != null) {
+            ancestor.checkUnchanged();
+        }
     }
 
     private static void addChildren(

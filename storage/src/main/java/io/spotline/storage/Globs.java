@@ -98,6 +98,13 @@ public final class Globs {
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     "glob=" + glob + " is invalid: " + e.getMessage(), e);
+        } catch (IOException e) {
+            // An automatic repetition would find an empty mount point, and omit its files.
+            if (Objects.requireNonNullElse(e.getCause(), e)
+                    instanceof DirectoryIdentity.ChangedException change) {
+                throw new IllegalArgumentException("glob=" + glob + ": " + change.getMessage(), e);
+            }
+            throw e;
         }
         expansion.checkUnlistedMatches(glob);
         for (Map.Entry<String, String> omission : expansion.omissionCausesByUri.entrySet()) {
@@ -357,11 +364,9 @@ public final class Globs {
     }
 
     /** Without its volume, every directory of a glob would look empty. */
-    private void checkListedDirectory() throws StoreUnavailableException {
-        if (listedDirectory.filter(DirectoryIdentity::hasChanged).isPresent()) {
-            throw new StoreUnavailableException(
-                    StorageUris.formatFileUri(listedDirectory.orElseThrow().directory()),
-                    new IOException("it was unmounted, moved or deleted during the listing"));
+    private void checkListedDirectory() throws IOException {
+        if (listedDirectory.isPresent()) {
+            listedDirectory.get().checkUnchanged();
         }
     }
 

@@ -27,7 +27,7 @@ class InterruptedListingTest {
         try (ObjectStore store = ObjectStores.createDefault()) {
             assertThat(Globs.expandGlob(store, glob)).hasSize(3);
             assertThatThrownBy(() -> Globs.expandGlob(hideVolumeForSecondSample(store), glob))
-                    .isInstanceOf(StoreUnavailableException.class)
+                    .isInstanceOf(IllegalArgumentException.class)
                     .hasMessageContaining("unmounted, moved or deleted");
         }
     }
