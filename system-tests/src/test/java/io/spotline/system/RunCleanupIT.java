@@ -94,11 +94,10 @@ class RunCleanupIT extends WorkerFaultFixture {
         assertThat(cluster.readOutput().lines()).containsExactly("new0", "new1");
     }
 
-    @Test
-    void repeatsAnInterruptedJobWhoseOutputParentWasDeleted() throws Exception {
+    /** Returns the option of the state directory, after deleting the parent of {@code output}. */
+    private String interruptRunAndDeleteParent(Path output) throws Exception {
         startCluster();
         String state = "--state-directory=" + directory.resolve("state");
-        Path output = directory.resolve("results/first");
         Launcher.RunningCommand run =
                 startRunWithOutput(
                         output.toString(), "touch \"$0/started\"; exec sleep 600", state);
@@ -108,7 +107,24 @@ class RunCleanupIT extends WorkerFaultFixture {
             run.process().destroy();
         }
         run.awaitResult();
-        LocalFiles.deleteTree(directory.resolve("results"));
+        LocalFiles.deleteTree(output.getParent());
+        return state;
+    }
+
+    @Test
+    void runsBesideAnInterruptedJobWhoseOutputParentCannotBeCreated() throws Exception {
+        String state = interruptRunAndDeleteParent(directory.resolve("results/first"));
+        Files.createSymbolicLink(directory.resolve("results"), directory.resolve("absent"));
+
+        startRun("cat", state).awaitResult().expectExitCode(0);
+
+        assertThat(cluster.readOutput().lines()).containsExactly("0", "1");
+    }
+
+    @Test
+    void repeatsAnInterruptedJobWhoseOutputParentWasDeleted() throws Exception {
+        Path output = directory.resolve("results/first");
+        String state = interruptRunAndDeleteParent(output);
 
         startRunWithOutput(output.toString(), "cat", state).awaitResult().expectExitCode(0);
 

@@ -3,6 +3,7 @@ package io.spotline.cli.cluster;
 import io.spotline.cli.CommandException;
 import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
+import io.spotline.cli.display.Formats;
 import io.spotline.coordinator.Coordinator;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.Identifiers;
@@ -11,6 +12,7 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.RetainedJobReport;
 import io.spotline.storage.LocalFiles;
 import io.spotline.storage.OutputMarker;
+import io.spotline.storage.StorageException;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -65,9 +67,27 @@ public final class RunState implements AutoCloseable {
         for (JobReport job : client.listJobs().getJobsList()) {
             if (!JobStates.isTerminal(job.getState())
                     && !job.getState().equals(JobStates.COMMITTING)) {
-                restoreOutputMarker(job);
-                client.cancelJob(job.getJobId());
+                cancelJob(client, job);
             }
+        }
+    }
+
+    /** A job whose cancellation is pending runs no task, so the new run can continue beside it. */
+    private static void cancelJob(ApiClient client, JobReport job)
+            throws IOException, InterruptedException {
+        try {
+            restoreOutputMarker(job);
+        } catch (StorageException _) {
+            // The cancellation reports the absent marker.
+        }
+        try {
+            client.cancelJob(job.getJobId());
+        } catch (CommandException e) {
+            if (e.getExitCode() != ExitCode.UNAVAILABLE
+                    || !client.getJob(job.getJobId()).getState().equals(JobStates.STALLED)) {
+                throw e;
+            }
+            System.err.println(Formats.sanitizeText("spotline: " + e.getMessage()));
         }
     }
 
