@@ -297,7 +297,7 @@ public final class Coordinator implements AutoCloseable {
                     .setCoordinatorId(member.map(RaftMember::getMemberId).orElse(""))
                     .setApiAddress(address.toString())
                     .setRole(getRole(member))
-                    .addAllGroupAddresses(supervisor.getAddresses())
+                    .setGroupDigest(supervisor.computeGroupDigest())
                     .build();
         }
 

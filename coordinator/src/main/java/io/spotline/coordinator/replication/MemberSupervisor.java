@@ -1,5 +1,6 @@
 package io.spotline.coordinator.replication;
 
+import com.google.common.hash.Hashing;
 import io.spotline.coordinator.metadata.UnusableStateException;
 import io.spotline.coordinator.replication.GroupClient.LeaderView;
 import io.spotline.protocol.CoordinatorAddress;
@@ -363,14 +364,14 @@ public final class MemberSupervisor {
         return registry.readGroupEpoch() > 0
                 && registry.findCurrentGroup().isEmpty()
                 && readPeerStatuses(addresses).stream()
-                                .filter(peer -> peer.getGroupAddressesList().equals(addresses))
+                                .filter(peer -> peer.getGroupDigest().equals(computeGroupDigest()))
                                 .count()
                         < addresses.size() / 2;
     }
 
-    /** Returns the configured addresses of the group, sorted. */
-    public List<String> getAddresses() {
-        return addresses;
+    /** Identifies the configured addresses of the group without listing them. */
+    public String computeGroupDigest() {
+        return Hashing.sha256().hashUnencodedChars(addresses.toString()).toString();
     }
 
     /** An unmounted store looks like a new one, but a peer that is a member has used it. */
