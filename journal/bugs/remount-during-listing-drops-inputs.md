@@ -8,5 +8,5 @@
 - Wrong guesses, shown by a tester (a model) of the first fix: It reported an unavailable store, so the client repeated the request and listed the bare mount point.
   It also checked only the root of a recursive listing, which missed a volume below it.
 - Rejected: Expanding every glob twice doubles the listing on NFS. Failing on any vanished entry refuses a directory in which a program renames temporary files.
-- Cost: Four more `stat` calls per listed directory. An unmount that begins and ends between two consecutive system calls is still unnoticed.
+- Cost: Four more `stat` calls per listed directory. A submission is also refused, and must be repeated, if a directory without a match is moved just while it is listed. An unmount that begins and ends between two consecutive system calls is still unnoticed.
 - Test: `InterruptedListingTest`. Only the testers' scripts cover the checks within a page, which has no point at which a test can pause it.

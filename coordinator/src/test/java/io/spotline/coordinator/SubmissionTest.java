@@ -64,7 +64,7 @@ class SubmissionTest extends SingleMemberFixture {
     }
 
     @Test
-    void examinesAnAncestorOfTheInputsOncePerSubmission() throws Exception {
+    void examinesAnAncestorOnlyForTheFirstGlobAndAfterTheLast() throws Exception {
         Path sampleDirectory = Files.createDirectories(directory.resolve("raw/run/sample"));
         List<Path> inputs = new ArrayList<>();
         for (int index = 0; index < 10; index++) {
@@ -76,7 +76,28 @@ class SubmissionTest extends SingleMemberFixture {
 
         group.submitJob(group.createRequestWithInputs("output", inputs));
 
-        assertThat(lookupCount).hasValue(1);
+        assertThat(lookupCount).hasValue(2);
+    }
+
+    @Test
+    void refusesAnUploadThatStartsBetweenTwoGlobs() throws Exception {
+        Path delivery = Files.createDirectory(directory.resolve("delivery"));
+        Path first = Files.writeString(delivery.resolve("first.txt"), "line");
+        Path second =
+                Files.writeString(
+                        Files.createDirectory(delivery.resolve("rows")).resolve("second.txt"),
+                        "line");
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.endsWith("/second.txt")) {
+                        Files.writeString(delivery.resolve(".spotline-export"), "");
+                    }
+                };
+
+        assertError(
+                group.postJob(group.createRequestWithInputs("output", List.of(first, second))),
+                "invalid_request",
+                "unfinished export");
     }
 
     @Test

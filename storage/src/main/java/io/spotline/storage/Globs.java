@@ -34,7 +34,7 @@ public final class Globs {
 
     private final ObjectStore store;
     private final DeniedManifests deniedManifests;
-    private final Set<String> plainDirectoryUris;
+    private final PlainDirectories plainDirectories;
     private final SortedMap<String, ObjectInfo> matches = new TreeMap<>(StorageUris.NAME_ORDER);
     // Files that may be data, and that the glob does not select unless they are in matches too.
     private final SortedMap<String, String> omissionCausesByUri = new TreeMap<>();
@@ -52,8 +52,8 @@ public final class Globs {
     private boolean hasMatch;
     private GlobPattern wholePattern = GlobPattern.compileGlob("");
 
-    private Globs(ObjectStore store, Set<String> plainDirectoryUris) {
-        this.plainDirectoryUris = plainDirectoryUris;
+    private Globs(ObjectStore store, PlainDirectories plainDirectories) {
+        this.plainDirectories = plainDirectories;
         this.store = store;
         deniedManifests = new DeniedManifests(store);
     }
@@ -66,24 +66,21 @@ public final class Globs {
      * @throws ObjectNotFoundException if only some of its alternatives exist
      */
     public static List<ObjectInfo> expandGlob(ObjectStore store, String glob) throws IOException {
-        return expandGlob(store, glob, new LocalInputs(store), new HashSet<>(), _ -> {});
+        return expandGlob(store, glob, new LocalInputs(store), new PlainDirectories(), _ -> {});
     }
 
     /**
      * Pins local files with {@code localInputs}, and passes the URI of each S3 output around a
      * match, with a final slash, to {@code outputListener}.
-     *
-     * @param plainDirectoryUris the directories in which the earlier globs of a submission found
-     *     neither a manifest nor an unfinished export; this call adds to them
      */
     public static List<ObjectInfo> expandGlob(
             ObjectStore store,
             String glob,
             LocalInputs localInputs,
-            Set<String> plainDirectoryUris,
+            PlainDirectories plainDirectories,
             Consumer<String> outputListener)
             throws IOException {
-        Globs expansion = new Globs(store, plainDirectoryUris);
+        Globs expansion = new Globs(store, plainDirectories);
         // Alternatives that differ only after a wildcard, as in *.{fq,fastq}, need one match in
         // all.
         Map<String, Boolean> hasMatchByPrefix = new LinkedHashMap<>();
@@ -432,16 +429,21 @@ public final class Globs {
         Optional<OutputManifest> manifest = manifestsByOutputUri.get(outputUri);
         if (manifest == null) {
             manifest =
-                    plainDirectoryUris.contains(outputUri)
+                    plainDirectories.reuseDirectory(outputUri)
                             ? Optional.empty()
-                            : OutputManifest.findManifest(store, outputUri);
-            if (manifest.isEmpty() && !plainDirectoryUris.contains(outputUri)) {
-                if (store.findObject(outputUri + DestinationClaim.NAME).isPresent()) {
-                    throw createUnfinishedExportException(outputUri);
-                }
-                plainDirectoryUris.add(outputUri);
-            }
+                            : readManifest(outputUri);
             manifestsByOutputUri.put(outputUri, manifest);
+        }
+        return manifest;
+    }
+
+    private Optional<OutputManifest> readManifest(String outputUri) throws IOException {
+        Optional<OutputManifest> manifest = OutputManifest.findManifest(store, outputUri);
+        if (manifest.isEmpty()) {
+            if (store.findObject(outputUri + DestinationClaim.NAME).isPresent()) {
+                throw createUnfinishedExportException(outputUri);
+            }
+            plainDirectories.addDirectory(outputUri);
         }
         return manifest;
     }

@@ -23,15 +23,14 @@ import io.spotline.storage.ObjectNotFoundException;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputConflictException;
 import io.spotline.storage.OutputPublisher;
+import io.spotline.storage.PlainDirectories;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Turns a request into a {@code job_submitted} record, or refuses it. Thread-safe. */
 public final class SubmissionPlanner {
@@ -196,7 +195,7 @@ public final class SubmissionPlanner {
         // Sources with the same glob must see the same versions of the same objects.
         Map<String, List<InputSplit>> objectsByGlob = new HashMap<>(Map.of("", List.of()));
         LocalInputs localInputs = new LocalInputs(store);
-        Set<String> plainDirectoryUris = new HashSet<>();
+        PlainDirectories plainDirectories = new PlainDirectories();
         long fileCount = 0;
         long planBytes = submission.getSerializedSize();
         for (int stageIndex = 0; stageIndex < graph.getStagesCount(); stageIndex++) {
@@ -207,7 +206,7 @@ public final class SubmissionPlanner {
             Source source = graph.getStages(stageIndex).getSource();
             List<InputSplit> objects = objectsByGlob.get(source.getGlob());
             if (objects == null) {
-                objects = listInputs(source.getGlob(), localInputs, plainDirectoryUris);
+                objects = listInputs(source.getGlob(), localInputs, plainDirectories);
                 objectsByGlob.put(source.getGlob(), objects);
             }
             fileCount += objects.size();
@@ -222,6 +221,11 @@ public final class SubmissionPlanner {
             SizeLimits.checkLimit("the plan size in bytes", planBytes, SizeLimits.MAX_PLAN_BYTES);
             graph.getStagesBuilder(stageIndex).setSource(pinned);
         }
+        try {
+            plainDirectories.checkReusedDirectories(store);
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID_REQUEST.createException(String.valueOf(e.getMessage()));
+        }
         InputLimits.scaleLimits(graph);
         return submission.toBuilder()
                 .setDefinition(
@@ -234,11 +238,11 @@ public final class SubmissionPlanner {
     }
 
     private List<InputSplit> listInputs(
-            String glob, LocalInputs localInputs, Set<String> plainDirectoryUris)
+            String glob, LocalInputs localInputs, PlainDirectories plainDirectories)
             throws IOException {
         List<InputSplit> objects;
         try {
-            objects = CommittedInputs.expandGlob(store, glob, localInputs, plainDirectoryUris);
+            objects = CommittedInputs.expandGlob(store, glob, localInputs, plainDirectories);
         } catch (ObjectNotFoundException e) {
             throw ErrorCode.MISSING_INPUT.createException("input " + glob + ": " + e.getMessage());
         } catch (IllegalArgumentException e) {

@@ -39,6 +39,7 @@ import io.spotline.storage.LocalManifests;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.OutputLayout;
+import io.spotline.storage.PlainDirectories;
 import io.spotline.storage.StorageUris;
 import io.spotline.storage.TsvValues;
 import java.io.FileNotFoundException;
@@ -249,7 +250,7 @@ public final class LocalRunner {
             String glob = StorageUris.resolveGlob(source.getGlob(), Path.of(""));
             objects.addAll(
                     CommittedInputs.expandGlob(
-                            store, glob, new LocalInputs(store), new HashSet<>()));
+                            store, glob, new LocalInputs(store), new PlainDirectories()));
             if (objects.isEmpty()) {
                 throw new FileNotFoundException("No file matches glob=" + glob);
             }

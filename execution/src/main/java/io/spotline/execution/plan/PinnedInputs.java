@@ -16,6 +16,7 @@ import io.spotline.storage.IndexFiles;
 import io.spotline.storage.LocalInputs;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
+import io.spotline.storage.PlainDirectories;
 import io.spotline.storage.StorageUris;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +25,6 @@ import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +56,7 @@ public final class PinnedInputs {
             Collections.synchronizedMap(new LinkedHashMap<>());
     private long byteCount;
     private volatile boolean isClosed;
+    private final PlainDirectories plainDirectories = new PlainDirectories();
 
     PinnedInputs(ObjectStore store) {
         this.store = store;
@@ -157,6 +158,14 @@ public final class PinnedInputs {
     /** Ends the definition and returns the inputs. */
     List<PinnedInput> closeInputs() {
         isClosed = true;
+        if (store != null) {
+            try {
+                plainDirectories.checkReusedDirectories(store);
+            } catch (IOException exception) {
+                throw new IllegalArgumentException(
+                        "Cannot check the loaded files: " + exception.getMessage(), exception);
+            }
+        }
         return List.copyOf(inputsByKey.values());
     }
 
@@ -223,7 +232,7 @@ public final class PinnedInputs {
                             store,
                             StorageUris.resolveGlob(glob, Path.of("")),
                             localInputs,
-                            new HashSet<>(),
+                            plainDirectories,
                             _ -> {});
             if (objects.isEmpty()) {
                 throw new IllegalArgumentException("No file matches glob=" + glob);

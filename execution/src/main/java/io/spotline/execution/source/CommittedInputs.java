@@ -8,6 +8,7 @@ import io.spotline.storage.LocalInputs;
 import io.spotline.storage.ObjectInfo;
 import io.spotline.storage.ObjectStore;
 import io.spotline.storage.OutputManifest;
+import io.spotline.storage.PlainDirectories;
 import io.spotline.storage.StorageUris;
 import io.spotline.storage.StoreAccessDeniedException;
 import io.spotline.storage.TsvValues;
@@ -46,11 +47,14 @@ public final class CommittedInputs {
      * Like {@link #convertToSplits} for {@link Globs#expandGlob}, which finds the outputs on S3.
      */
     public static List<InputSplit> expandGlob(
-            ObjectStore store, String glob, LocalInputs localInputs, Set<String> plainDirectoryUris)
+            ObjectStore store,
+            String glob,
+            LocalInputs localInputs,
+            PlainDirectories plainDirectories)
             throws IOException {
         Set<String> outputUris = new HashSet<>();
         List<ObjectInfo> objects =
-                Globs.expandGlob(store, glob, localInputs, plainDirectoryUris, outputUris::add);
+                Globs.expandGlob(store, glob, localInputs, plainDirectories, outputUris::add);
         return new CommittedInputs(
                         store, uri -> !StorageUris.isS3Uri(uri) || outputUris.contains(uri))
                 .convertObjects(objects);

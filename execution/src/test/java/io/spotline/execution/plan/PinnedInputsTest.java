@@ -14,11 +14,17 @@ import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
 import io.spotline.protocol.message.JobStart;
+import io.spotline.storage.ObjectStore;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.StorageUris;
 import java.io.OutputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +44,33 @@ class PinnedInputsTest {
                     .map(Sample.class, index -> samples.get(index.intValue()))
                     .writeTsv("samples");
         }
+    }
+
+    @Test
+    void examinesAnAncestorOnlyForTheFirstGlobAndAfterTheLast() throws Exception {
+        String claimUri =
+                StorageUris.formatFileUri(directory.toRealPath().resolve(".spotline-export"));
+        AtomicInteger lookupCount = new AtomicInteger();
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            InvocationHandler countLookups =
+                    (_, method, arguments) -> {
+                        lookupCount.addAndGet(claimUri.equals(arguments[0]) ? 1 : 0);
+                        return method.invoke(store, arguments);
+                    };
+            PinnedInputs inputs =
+                    new PinnedInputs(
+                            (ObjectStore)
+                                    Proxy.newProxyInstance(
+                                            getClass().getClassLoader(),
+                                            new Class<?>[] {ObjectStore.class},
+                                            countLookups));
+            for (int index = 0; index < 10; index++) {
+                inputs.loadBytes(writeFile(index + ".txt", "line"));
+            }
+            inputs.closeInputs();
+        }
+
+        assertThat(lookupCount).hasValue(2);
     }
 
     @Test
