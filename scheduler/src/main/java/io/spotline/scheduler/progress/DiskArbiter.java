@@ -67,6 +67,9 @@ public final class DiskArbiter {
             if (job.awaitedJob != null
                     && (!jobs.contains(job.awaitedJob)
                             || updateResumptionTime(job, job.awaitedJob) <= nowMicros)) {
+                if (isStalledWithoutFullDisk(job.awaitedJob)) {
+                    job.awaitedJob.unusedEvictionMicros = nowMicros;
+                }
                 job.awaitedJob = null;
             } else if (job.awaitedJob != null) {
                 // Transfers that were in flight at the suspension can end after it.
@@ -83,7 +86,10 @@ public final class DiskArbiter {
         List<JobRun> blockedJobs =
                 jobs.stream()
                         .filter(job -> isStalledOnFullDisks(job, timeoutMicros))
-                        .sorted(Comparator.comparingInt(JobRun::getPriority).reversed())
+                        .sorted(
+                                Comparator.comparing(DiskArbiter::hasResultAfterUnusedEviction)
+                                        .thenComparingInt(JobRun::getPriority)
+                                        .reversed())
                         .toList();
         if (blockedJobs.isEmpty()) {
             return;
@@ -100,6 +106,11 @@ public final class DiskArbiter {
             blockedJobs.forEach(this::clearFullDisk);
             suspendJob(evictedJob, firstJob);
         }
+    }
+
+    /** If false, the full disks probably hide another cause of the stall of {@code job}. */
+    private static boolean hasResultAfterUnusedEviction(JobRun job) {
+        return job.lastResultMicros >= job.unusedEvictionMicros;
     }
 
     /**

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one job, from its submission to its end. */
 public final class JobRun {
-    /** A commit, failure or cancellation that takes longer counts as delayed. */
+    /** A failure that takes longer counts as delayed. */
     private static final long END_TIMEOUT_MICROS = 60_000_000;
 
     /** Rebuilds first, then the stages that are farthest from a sink. */
@@ -132,12 +132,12 @@ public final class JobRun {
     public boolean isEnding;
 
     /**
-     * Whether the end waits for the job's output, possibly without a limit. The job then has no
-     * claim to workers or to disk space.
+     * Whether a cancellation or failure waits for the job's output, possibly without a limit. The
+     * job then has no claim to workers or to disk space.
      */
     public boolean isEndDelayed;
 
-    /** When {@link #updateEndDelay} last found that the job was not ending. */
+    /** When {@link #updateEndDelay} last found that the job was not failing. */
     private long lastActiveMicros;
 
     public boolean isCommitDecided;
@@ -168,6 +168,9 @@ public final class JobRun {
 
     /** When the job stops waiting for {@link #awaitedJob}, unless that is postponed. */
     public long resumptionMicros;
+
+    /** When a job that had left the disks to this one last resumed during this one's stall. */
+    public long unusedEvictionMicros;
 
     /** How often the job has left the disks to one with a lower priority. */
     public int priorityInversionCount;
@@ -402,7 +405,8 @@ public final class JobRun {
     }
 
     public void updateEndDelay(long nowMicros) {
-        if (!isEnding) {
+        // A commit reads the whole output, so its duration does not indicate a fault.
+        if (!isEnding || completionMicros.size() == usedStageCount) {
             lastActiveMicros = nowMicros;
         } else if (nowMicros - lastActiveMicros > END_TIMEOUT_MICROS) {
             isEndDelayed = true;

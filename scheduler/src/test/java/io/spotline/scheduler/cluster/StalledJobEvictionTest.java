@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One job has a completed stage on the disks, and a second job does not fit beside it. */
 class StalledJobEvictionTest {
@@ -172,6 +173,33 @@ class StalledJobEvictionTest {
                     .toList()
                     .forEach(lease -> cluster.finishTask(lease, /* digest= */ 1));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "-10"})
+    void evictsAJobThatHasHadTheDisksWithoutAResult(int blockedPriority) {
+        startJobs(1, blockedPriority);
+        Map<Long, TaskFailed.Builder> failuresByJobId =
+                Map.of(HOLDING_JOB_ID, fullDisk, BLOCKED_JOB_ID, fullDisk);
+        failLeases(failuresByJobId, 55);
+        // The other job is evicted after 60 s, and resumes 60 s later.
+        failLeases(Map.of(HOLDING_JOB_ID, denial), 105);
+        assertThat(cluster.deletedKeys).isEmpty();
+
+        failLeases(failuresByJobId, 100);
+
+        assertThat(cluster.deletedKeys).map(PartitionKey::getJobId).containsOnly(HOLDING_JOB_ID);
+    }
+
+    @Test
+    @ExpectedToFail("Only a result or an eviction clears fullDiskMicros")
+    void resumesTheEvictedJobIfTheDisksWereFullBrieflyAfterTheEviction() {
+        startJobs(1, 0);
+        failLeases(Map.of(HOLDING_JOB_ID, fullDisk, BLOCKED_JOB_ID, fullDisk), 70);
+
+        failLeases(Map.of(HOLDING_JOB_ID, denial), 600);
+
+        assertThat(cluster.leases).anyMatch(lease -> getJobId(lease) == BLOCKED_JOB_ID);
     }
 
     private boolean isHoldingJobSuspended() {

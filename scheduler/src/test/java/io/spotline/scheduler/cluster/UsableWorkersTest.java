@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UsableWorkersTest {
     private static final long UPDATE_MICROS = 2_000_000;
@@ -96,19 +97,14 @@ class UsableWorkersTest {
     @ParameterizedTest
     @CsvSource({"LINEAGE, true", "COPIES_2, true", "LINEAGE, false", "COPIES_2, false"})
     void releasesTheWorkersOfAJobWhoseEndIsDelayed(PolicyKind policy, boolean isCancelled) {
-        cluster.autoscaling = new AutoscalingConfig(3, Duration.ofSeconds(30));
-        cluster.replaceLeader();
-        LongStream.rangeClosed(1, 3).forEach(workerId -> cluster.addWorker(workerId, 1));
-        cluster.submitChain(2, 3, InputKind.INPUT_KIND_SHUFFLE, policy);
-        cluster.finishStagesBefore(1);
-        cluster.finishTask(1);
-        advanceSeconds(40);
-        assertThat(countReleasedWorkers()).isZero();
+        startAutoscaledJob(policy);
 
         if (isCancelled) {
             cluster.deliverEvent(new SchedulerEvent.CancellationPending(ScriptedCluster.JOB_ID));
         } else {
-            cluster.decidesCommits = false;
+            cluster.commitsRecords = false;
+            cluster.failTask(
+                    cluster.leases.getFirst(), FailureKind.FAILURE_KIND_FATAL, "invalid record");
             while (!cluster.leases.isEmpty()) {
                 cluster.finishTask(1);
             }
@@ -118,6 +114,46 @@ class UsableWorkersTest {
         advanceSeconds(40);
 
         assertThat(countReleasedWorkers()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LINEAGE", "COPIES_2"})
+    void keepsTheWorkersOfAJobDuringALongCommitCheck(PolicyKind policy) {
+        startAutoscaledJob(policy);
+        cluster.decidesCommits = false;
+        while (!cluster.leases.isEmpty()) {
+            cluster.finishTask(1);
+        }
+
+        advanceSeconds(300);
+
+        assertThat(countReleasedWorkers()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("The scheduler cannot distinguish a refused publication from a slow one")
+    void releasesTheWorkersOfAJobWhosePublicationIsRefused() {
+        cluster.minWorkerCount = 3;
+        startAutoscaledJob(PolicyKind.LINEAGE);
+        while (!cluster.leases.isEmpty()) {
+            cluster.finishTask(1);
+        }
+        assertThat(cluster.isCommitDecided()).isTrue();
+
+        advanceSeconds(600);
+
+        assertThat(countReleasedWorkers()).isEqualTo(2);
+    }
+
+    private void startAutoscaledJob(PolicyKind policy) {
+        cluster.autoscaling = new AutoscalingConfig(3, Duration.ofSeconds(30));
+        cluster.replaceLeader();
+        LongStream.rangeClosed(1, 3).forEach(workerId -> cluster.addWorker(workerId, 1));
+        cluster.submitChain(2, 3, InputKind.INPUT_KIND_SHUFFLE, policy);
+        cluster.finishStagesBefore(1);
+        cluster.finishTask(1);
+        advanceSeconds(40);
+        assertThat(countReleasedWorkers()).isZero();
     }
 
     private long countReleasedWorkers() {
