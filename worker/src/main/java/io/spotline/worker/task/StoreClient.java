@@ -13,6 +13,8 @@ import io.spotline.worker.concurrent.WorkerLoop;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -27,6 +29,7 @@ public final class StoreClient implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration DEFAULT_MOUNT_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration MAX_PROBE_TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_FAILURE_COUNT = 3;
     private static final String CREDENTIALS_PACKAGE = "software.amazon.awssdk.auth.credentials.";
 
@@ -71,13 +74,18 @@ public final class StoreClient implements AutoCloseable {
         }
     }
 
-    /** Repeats until {@code check} is replaced, with at most one lookup in progress. */
+    /** Repeats until {@code check} is replaced. During an outage, only the probes use the store. */
     private void scheduleMountCheck(String uri, StoreIdentityCheck check) {
         loop.scheduleAction(
                 mountTimeout.dividedBy(4),
                 () -> {
-                    if (check == identityCheck) {
+                    if (check != identityCheck) {
+                        return;
+                    }
+                    if (isReachable) {
                         checkMount(uri, () -> scheduleMountCheck(uri, check));
+                    } else {
+                        scheduleMountCheck(uri, check);
                     }
                 });
     }
@@ -86,8 +94,8 @@ public final class StoreClient implements AutoCloseable {
      * A call on a blocked mount neither returns nor fails, and a transfer may take any time. So a
      * lookup of {@code uri} that exceeds {@link #mountTimeout} starts the outage.
      */
-    private void checkMount(String uri, Runnable returnListener) {
-        AtomicBoolean hasReturned = new AtomicBoolean();
+    private void checkMount(String uri, Runnable endListener) {
+        AtomicBoolean hasEnded = new AtomicBoolean();
         loop.runBlocking(
                 () -> {
                     try {
@@ -95,14 +103,16 @@ public final class StoreClient implements AutoCloseable {
                     } catch (IOException e) {
                         LOG.debug("The lookup of {} failed, so the mount does not block", uri, e);
                     }
-                    hasReturned.set(true);
-                    loop.postAction(returnListener);
+                    if (!hasEnded.getAndSet(true)) {
+                        loop.postAction(endListener);
+                    }
                 });
         loop.scheduleAction(
                 mountTimeout,
                 () -> {
-                    if (!hasReturned.get()) {
+                    if (!hasEnded.getAndSet(true)) {
                         beginOutage(uri, "The store's mount blocks the lookup of " + uri);
+                        endListener.run();
                     }
                 });
     }
@@ -258,25 +268,47 @@ public final class StoreClient implements AutoCloseable {
         if (isReachable) {
             LOG.warn("{}", message);
             setReachable(false);
-            scheduleProbe(uri);
+            scheduleProbe(uri, mountTimeout);
         }
     }
 
     // The leader may send no more work that uses the store, so only a probe ends the outage.
-    private void scheduleProbe(String uri) {
+    private void scheduleProbe(String uri, Duration timeout) {
         loop.scheduleAction(
                 RETRY_DELAY,
-                () ->
-                        loop.runBlocking(
-                                () -> probeStore(uri),
-                                hasAnswered -> {
-                                    if (hasAnswered) {
-                                        LOG.info("The store is reachable again");
-                                        setReachable(true);
-                                    } else {
-                                        scheduleProbe(uri);
-                                    }
-                                }));
+                () -> {
+                    if (!isReachable) {
+                        startProbe(uri, timeout);
+                    }
+                });
+    }
+
+    /**
+     * A probe can block for ever on a mount that has since been replaced, so another follows it.
+     */
+    private void startProbe(String uri, Duration timeout) {
+        AtomicBoolean hasEnded = new AtomicBoolean();
+        loop.runBlocking(
+                () -> probeStore(uri),
+                hasAnswered -> {
+                    if (hasAnswered && !isReachable) {
+                        LOG.info("The store is reachable again");
+                        setReachable(true);
+                    }
+                    if (!hasEnded.getAndSet(true) && !hasAnswered) {
+                        scheduleProbe(uri, timeout);
+                    }
+                });
+        loop.scheduleAction(
+                timeout,
+                () -> {
+                    if (!hasEnded.getAndSet(true)) {
+                        scheduleProbe(
+                                uri,
+                                Collections.min(
+                                        List.of(timeout.multipliedBy(2), MAX_PROBE_TIMEOUT)));
+                    }
+                });
     }
 
     private boolean probeStore(String uri) {

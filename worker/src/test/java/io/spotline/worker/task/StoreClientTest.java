@@ -21,15 +21,20 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreClientTest {
-    @Test
-    void reportsOutageWhileMountBlocks(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsOutageWhileMountBlocks(boolean isMountReplaced, @TempDir Path directory)
+            throws Exception {
         Path identityFile = Files.writeString(directory.resolve("identity"), "cluster");
         // The mount blocks after this number of calls.
         Semaphore callPermits = new Semaphore(3);
+        AtomicReference<Semaphore> currentMount = new AtomicReference<>(callPermits);
         Deque<Boolean> reachabilityReports = new ConcurrentLinkedDeque<>();
         List<Throwable> failures = new CopyOnWriteArrayList<>();
         EventLoop eventLoop = new DefaultEventLoop();
@@ -38,7 +43,7 @@ class StoreClientTest {
                         new StoreClient(
                                 loop,
                                 event -> reachabilityReports.add(event.getStoreReachable()),
-                                createBlockingStore(callPermits),
+                                createBlockingStore(currentMount),
                                 Duration.ofMillis(200))) {
             client.setIdentity(
                     StoreIdentity.newBuilder()
@@ -51,17 +56,30 @@ class StoreClientTest {
                     "the outage is reported",
                     () -> Boolean.FALSE.equals(reachabilityReports.peekLast()));
 
-            callPermits.release(1_000_000);
+            if (isMountReplaced) {
+                waitUntil("a probe blocks too", () -> callPermits.getQueueLength() > 1);
+                // The calls on the old mount never return.
+                currentMount.set(new Semaphore(1_000_000));
+            } else {
+                callPermits.release(1_000_000);
+            }
             waitUntil(
                     "the end of the outage is reported",
                     () -> Boolean.TRUE.equals(reachabilityReports.peekLast()));
+
+            currentMount.get().drainPermits();
+            waitUntil(
+                    "another outage is reported",
+                    () -> Boolean.FALSE.equals(reachabilityReports.peekLast()));
             assertThat(failures).isEmpty();
+            callPermits.release(1_000_000);
+            currentMount.get().release(1_000_000);
         } finally {
             eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
         }
     }
 
-    private static ObjectStore createBlockingStore(Semaphore callPermits) {
+    private static ObjectStore createBlockingStore(AtomicReference<Semaphore> currentMount) {
         ObjectStore store = ObjectStores.createDefault();
         return (ObjectStore)
                 Proxy.newProxyInstance(
@@ -69,7 +87,7 @@ class StoreClientTest {
                         new Class<?>[] {ObjectStore.class},
                         (_, method, arguments) -> {
                             if (!method.getName().equals("close")) {
-                                callPermits.acquire();
+                                currentMount.get().acquire();
                             }
                             return method.invoke(store, arguments);
                         });
