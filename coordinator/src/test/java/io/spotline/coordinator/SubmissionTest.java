@@ -47,6 +47,16 @@ class SubmissionTest extends SingleMemberFixture {
     }
 
     @Test
+    void returnsTheJobOfARepeatedKeyWhateverItsRetention() throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        String jobId = group.submitJob(request);
+
+        request.getOptionsBuilder().setRetentionSeconds(0);
+
+        assertThat(group.submitJob(request)).isEqualTo(jobId);
+    }
+
+    @Test
     void refusesAnOutputThatIsPublishedWhileTheInputsAreListed() throws Exception {
         Path input = Files.writeString(directory.resolve("input.txt"), "line");
         Path output = directory.resolve("output");

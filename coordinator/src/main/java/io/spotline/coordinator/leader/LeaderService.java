@@ -165,6 +165,7 @@ public final class LeaderService {
                         .setJobId(expected.getJobId())
                         .setJarUri(expected.getJarUri())
                         .setCheckpointUri(expected.getCheckpointUri())
+                        .setRetainsNothing(expected.getRetainsNothing())
                         .build();
         if (!actual.equals(expected)) {
             throw ErrorCode.IDEMPOTENCY_CONFLICT.createException(
