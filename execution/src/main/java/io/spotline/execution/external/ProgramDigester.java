@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -156,18 +157,30 @@ public final class ProgramDigester implements Closeable {
 
     /**
      * Returns the files that the job's function has written to the working directory, and that
-     * {@code namingTexts} name. Omits large data, which each process would have to scan.
+     * {@code namingTexts} name. Of those that are no scripts, only the smallest are read, up to
+     * {@link ScriptText#MAX_DATA_BYTES} in all.
      */
     private List<ScriptText> readGeneratedTexts(List<ScriptText> namingTexts) throws IOException {
         List<ScriptText> texts = new ArrayList<>();
+        Map<Path, Long> sizesByDataFile = new TreeMap<>();
         for (String name : FileDigests.readNames(workingDirectory)) {
             Path file = workingDirectory.resolve(name);
             if (namingTexts.stream().anyMatch(text -> text.containsName(name))
                     && !Files.exists(sideFileDirectory.resolve(name))
-                    && Files.isRegularFile(file)
-                    && (Files.size(file) <= ScriptText.MAX_DATA_BYTES
-                            || ScriptText.isScript(file))) {
-                texts.add(ScriptText.readFile(file, environment.variables));
+                    && Files.isRegularFile(file)) {
+                if (ScriptText.isScript(file)) {
+                    texts.add(ScriptText.readFile(file, environment.variables));
+                } else {
+                    sizesByDataFile.put(file, Files.size(file));
+                }
+            }
+        }
+        long totalBytes = 0;
+        for (Map.Entry<Path, Long> entry :
+                sizesByDataFile.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
+            totalBytes += entry.getValue();
+            if (totalBytes <= ScriptText.MAX_DATA_BYTES) {
+                texts.add(ScriptText.readFile(entry.getKey(), environment.variables));
             }
         }
         return texts;

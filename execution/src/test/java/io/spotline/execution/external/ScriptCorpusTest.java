@@ -377,6 +377,21 @@ class ScriptCorpusTest {
                 .containsKey(directory + "/data/panel_1.txt");
     }
 
+    /** The words of all generated data would exhaust the heap. */
+    @Test
+    void scansOnlyTheSmallestMebibyteOfGeneratedData() throws IOException {
+        writeFile("work/data", "A\t1\n".repeat(150_000));
+        writeFile("work/larger", "ROOT/data/panel_2.txt\n" + "A\t1\n".repeat(150_000));
+        writeFile("work/params", "ROOT/data/panel_1.txt");
+
+        assertThat(
+                        createDigester("none")
+                                .digestPrograms(
+                                        List.of("align"), List.of("data", "larger", "params")))
+                .containsKey(directory + "/data/panel_1.txt")
+                .doesNotContainKey(directory + "/data/panel_2.txt");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "params.conf, REFERENCE=ROOT/data/panel_1.txt",
