@@ -27,6 +27,7 @@ import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerHealthTest {
     private static final int WORKER_COUNT = 8;
@@ -304,6 +305,24 @@ class WorkerHealthTest {
                 cluster.advanceTime(1_000_000);
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail("Outages that share one holder are attributed to it without the 60 s wait")
+    void keepsTheOnlyHolderInUseDuringAShortOutageOfAllLinks() {
+        for (int second = 0; second < 25; second++) {
+            for (long readerId = 2; readerId <= WORKER_COUNT; readerId++) {
+                reportLinkFailure(readerId, 1, false);
+                PeerUnreachable.Builder report =
+                        PeerUnreachable.newBuilder()
+                                .setWorkerId(readerId == 2 ? 3 : 2)
+                                .setIsForwarder(true);
+                cluster.reportEvent(readerId, WorkerEvent.newBuilder().setPeerUnreachable(report));
+            }
+            cluster.advanceTime(1_000_000);
+        }
+
+        assertThat(listQuarantinedIds()).isEmpty();
     }
 
     @Test
