@@ -33,6 +33,27 @@ class InterruptedPublicationIT extends WorkerFaultFixture {
     }
 
     @Test
+    void completesJobWhoseOutputWasMovedBeforeARefusedListing() throws Exception {
+        startCluster();
+        cluster.storeFaults.addRule(
+                FaultRule.createRule("PUT", "_manifest\\.json$", FaultRule.Action.HOLD_AFTER)
+                        .withCount(Integer.MAX_VALUE));
+        String jobId = cluster.submitGatedJob("lineage");
+        cluster.storeFaults.awaitHeldRequest(Conditions.TIMEOUT);
+
+        cluster.store.deletePrefix(OUTPUT_URI);
+        cluster.storeFaults.addRule(
+                FaultRule.createRule("LIST", "/output/", FaultRule.Action.INVALID_REQUEST)
+                        .withCount(Integer.MAX_VALUE));
+        cluster.revokeLeader(List.of());
+        cluster.awaitReport(
+                jobId, "the job stalls", job -> job.getStallReason().contains("cannot publish"));
+        cluster.storeFaults.clearRules();
+
+        cluster.awaitState(jobId, JobStates.COMPLETED);
+    }
+
+    @Test
     @ExpectedToFail("The store looks the same as after the move of a published output")
     void completesNoJobWhosePartsWereDeletedBeforeThePut() throws Exception {
         startCluster();

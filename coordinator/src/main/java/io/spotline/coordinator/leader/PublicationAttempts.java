@@ -130,7 +130,6 @@ final class PublicationAttempts implements PublicationGuard {
 
     /** Lets the job be cancelled, unless its output may have been visible. */
     void recordDenial() throws IOException {
-        isRefused = true;
         if (isUnpublished()) {
             commitState(PUBLICATION_STATE_DENIED);
         }
