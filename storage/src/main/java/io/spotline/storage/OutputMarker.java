@@ -87,29 +87,13 @@ public final class OutputMarker {
     private static void createAttemptsDirectory(Path directory, Path outputDirectory)
             throws IOException {
         Path parent = LocalFiles.getParent(directory);
+        StagingDirectory.createDirectoryLike(outputDirectory, directory);
         if (!mustInheritWriters(parent)) {
-            StagingDirectory.createDirectoryLike(outputDirectory, directory);
             return;
         }
-        int parentMode = readMode(parent);
-        int outputMode = readMode(outputDirectory);
-        // The write bit of another group admits none of the parent's group.
-        int sharedMode =
-                Files.getAttribute(parent, "unix:gid")
-                                .equals(Files.getAttribute(outputDirectory, "unix:gid"))
-                        ? outputMode
-                        : outputMode & OTHER_BITS;
-        if ((parentMode & ~sharedMode & SHARED_WRITE_BITS) == 0) {
-            StagingDirectory.createDirectoryLike(outputDirectory, directory);
-        } else {
-            StagingDirectory.createDirectoryLike(parent, directory);
-            if ((parentMode & OTHER_WRITE_BIT) == 0) {
-                Files.setAttribute(
-                        directory,
-                        "unix:mode",
-                        readMode(directory) & (outputMode | ~OTHER_BITS),
-                        NOFOLLOW_LINKS);
-            }
+        if ((readMode(parent) & SHARED_WRITE_BITS) != 0
+                && !PosixAcls.addWriters(parent, directory)) {
+            addWritersWithoutAcl(parent, directory);
         }
         int parentUserId = readUserId(parent);
         int userId = parentUserId == 0 ? readUserId(outputDirectory) : parentUserId;
@@ -120,6 +104,36 @@ public final class OutputMarker {
                 // An NFS server can map root to a user who may not change owners.
             }
         }
+    }
+
+    /** Takes the group and mode of {@code parent}, if its writers need them. */
+    static void addWritersWithoutAcl(Path parent, Path directory) throws IOException {
+        int parentMode = readMode(parent);
+        int mode = readMode(directory);
+        Object groupId = Files.getAttribute(parent, "unix:gid");
+        // The write bit of another group admits none of the parent's group.
+        int sharedMode =
+                groupId.equals(Files.getAttribute(directory, "unix:gid"))
+                        ? mode
+                        : mode & OTHER_BITS;
+        if ((parentMode & ~sharedMode & SHARED_WRITE_BITS) == 0) {
+            return;
+        }
+        try {
+            Files.setAttribute(directory, "unix:gid", groupId, NOFOLLOW_LINKS);
+        } catch (FileSystemException _) {
+            // An NFS server can map root to a user who may not assign that group.
+            if ((parentMode & OTHER_WRITE_BIT) == 0) {
+                return;
+            }
+        }
+        Files.setAttribute(
+                directory,
+                "unix:mode",
+                (parentMode & OTHER_WRITE_BIT) == 0
+                        ? parentMode & (mode | ~OTHER_BITS)
+                        : parentMode,
+                NOFOLLOW_LINKS);
     }
 
     private static int readMode(Path path) throws IOException {

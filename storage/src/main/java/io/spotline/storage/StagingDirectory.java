@@ -74,6 +74,7 @@ final class StagingDirectory implements AutoCloseable {
             }
         } catch (FileSystemException _) {
             mode &= ~GROUP_BITS | ((mode & OTHER_BITS) << 3);
+            PosixAcls.limitDefaultGroup(target);
         }
         if (((int) Files.getAttribute(target, "unix:mode") & MODE_BITS) != mode) {
             Files.setAttribute(target, "unix:mode", mode);

@@ -1,16 +1,27 @@
 package io.spotline.storage;
 
+import static io.spotline.storage.PosixAcls.ACCESS_ACL;
+import static io.spotline.storage.PosixAcls.DEFAULT_ACL;
+import static io.spotline.storage.PosixAcls.GROUP_TAG;
+import static io.spotline.storage.PosixAcls.MASK;
+import static io.spotline.storage.PosixAcls.OTHER;
+import static io.spotline.storage.PosixAcls.OWNER;
+import static io.spotline.storage.PosixAcls.OWNING_GROUP;
+import static io.spotline.storage.PosixAcls.USER_TAG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.spotline.storage.PosixAcls.Principal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutputMarkerTest {
     @TempDir Path directory;
@@ -49,38 +60,130 @@ class OutputMarkerTest {
         assertThat(Files.getAttribute(attempts, "unix:uid")).isEqualTo(workerUserId);
     }
 
-    /** Each argument has the format {@code uid:gid:mode}, with an octal mode. */
+    /** Permissions have the format {@code uid:gid:mode}. With an ACL, the mode shows its mask. */
     @ParameterizedTest
     @CsvSource({
-        "65534:0:755, 0:0:700, 65534:0:700",
-        "65534:0:755, 1:1:750, 65534:1:750",
+        "65534:0:755, 0:0:700, 65534:0:700,,",
+        "65534:0:755, 1:1:750, 65534:1:750,,",
+        "0:65534:2775, 0:0:755, 0:0:775, 5, 7",
+        "0:65534:775, 1:1:700, 1:1:770, 0, 7",
+        "0:65534:775, 0:1:770, 0:1:770, 7, 7",
+        "0:65534:775, 1:1:775, 1:1:775, 7, 7",
+        "0:65534:775, 1:65534:2770, 1:65534:2770, 7, 7",
+        "0:65534:2775, 0:60:2750, 0:60:2770, 5, 7",
+        "0:65534:777, 0:0:755, 0:0:777, 7, 7",
+        "0:0:1777, 0:0:755, 0:0:755,,"
+    })
+    void rootAddsOnlyTheParentWritersToThePermissionsOfAnEmptyOutput(
+            String parentPermissions,
+            String outputPermissions,
+            String expectedPermissions,
+            Integer expectedOutputGroupAccess,
+            Integer expectedParentGroupAccess)
+            throws IOException {
+        Path outputDirectory = createOutput(parentPermissions, outputPermissions);
+        assumeAcl(
+                Files.createDirectory(directory.resolve("probe")),
+                DEFAULT_ACL,
+                Map.of(OWNER, 7, OWNING_GROUP, 0, OTHER, 0));
+
+        Path attempts = createAttempts(outputDirectory);
+
+        assertThat(readPermissions(attempts)).isEqualTo(expectedPermissions);
+        Map<Principal, Integer> acl = PosixAcls.readAcl(attempts, ACCESS_ACL);
+        assertThat(acl.get(OWNING_GROUP)).isEqualTo(expectedOutputGroupAccess);
+        assertThat(acl.get(new Principal(GROUP_TAG, 65534))).isEqualTo(expectedParentGroupAccess);
+    }
+
+    @Test
+    void attemptsInheritFromTheOutputAndAdmitNoReaderOfTheParent() throws IOException {
+        Path outputDirectory = createOutput("0:50:2755", "0:60:2700");
+        var writer = new Principal(USER_TAG, 65534);
+        var outputDefaultAcl = Map.of(OWNER, 7, OWNING_GROUP, 5, OTHER, 0);
+        assumeAcl(outputDirectory, DEFAULT_ACL, outputDefaultAcl);
+        assumeAcl(directory, DEFAULT_ACL, Map.of(OWNER, 7, OWNING_GROUP, 7, OTHER, 0));
+        assumeAcl(
+                directory,
+                ACCESS_ACL,
+                Map.of(OWNER, 7, writer, 7, OWNING_GROUP, 5, MASK, 7, OTHER, 5));
+
+        Path attempts = createAttempts(outputDirectory);
+
+        assertThat(readPermissions(attempts.resolve(".marker"))).isEqualTo("0:60:640");
+        assertThat(PosixAcls.readAcl(attempts, DEFAULT_ACL)).isEqualTo(outputDefaultAcl);
+        assertThat(PosixAcls.readAcl(attempts, ACCESS_ACL))
+                .isEqualTo(
+                        Map.of(
+                                OWNER,
+                                7,
+                                writer,
+                                7,
+                                OWNING_GROUP,
+                                0,
+                                new Principal(GROUP_TAG, 50),
+                                0,
+                                MASK,
+                                7,
+                                OTHER,
+                                0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
         "0:65534:2775, 0:0:755, 0:65534:2775",
         "0:65534:775, 1:1:700, 1:65534:770",
         "0:65534:775, 0:1:770, 0:65534:770",
         "0:65534:775, 1:1:775, 1:65534:775",
         "0:65534:775, 1:65534:2770, 1:65534:2770",
-        "0:0:777, 0:0:755, 0:0:777",
-        "0:0:1777, 0:0:755, 0:0:755"
+        "0:0:777, 0:0:755, 0:0:777"
     })
-    void rootAddsOnlyTheParentWritersToThePermissionsOfAnEmptyOutput(
-            String parentPermissions, String outputPermissions, String expectedPermissions)
+    void addsTheParentWritersWithoutAnAcl(
+            String parentPermissions, String initialPermissions, String expectedPermissions)
+            throws IOException {
+        Path attempts = createOutput(parentPermissions, initialPermissions);
+
+        OutputMarker.addWritersWithoutAcl(directory, attempts);
+
+        assertThat(readPermissions(attempts)).isEqualTo(expectedPermissions);
+    }
+
+    @Test
+    @ExpectedToFail("A mode has one group, which the parent's writers need")
+    void keepsTheOutputGroupWithoutAnAcl() throws IOException {
+        Path attempts = createOutput("0:50:2775", "0:60:2750");
+
+        OutputMarker.addWritersWithoutAcl(directory, attempts);
+
+        assertThat(Files.getAttribute(Files.createFile(attempts.resolve("part")), "unix:gid"))
+                .isEqualTo(60);
+    }
+
+    private Path createOutput(String parentPermissions, String outputPermissions)
             throws IOException {
         assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "chown requires root");
         Path outputDirectory = Files.createDirectory(directory.resolve("output"));
         setPermissions(directory, parentPermissions);
         setPermissions(outputDirectory, outputPermissions);
+        return outputDirectory;
+    }
+
+    private static Path createAttempts(Path outputDirectory) throws IOException {
         String outputUri = StorageUris.formatFileUri(outputDirectory);
-
         new OutputMarker(outputUri, 1).createMarker();
+        return StorageUris.getPath(OutputLayout.getAttemptsUri(outputUri, 1));
+    }
 
-        Path attempts = StorageUris.getPath(OutputLayout.getAttemptsUri(outputUri, 1));
-        assertThat(
-                        "%s:%s:%o"
-                                .formatted(
-                                        Files.getAttribute(attempts, "unix:uid"),
-                                        Files.getAttribute(attempts, "unix:gid"),
-                                        (int) Files.getAttribute(attempts, "unix:mode") & 07777))
-                .isEqualTo(expectedPermissions);
+    static void assumeAcl(Path path, String attributeName, Map<Principal, Integer> acl)
+            throws IOException {
+        assumeTrue(PosixAcls.writeAcl(path, attributeName, acl), "the file system has no ACLs");
+    }
+
+    private static String readPermissions(Path path) throws IOException {
+        return "%s:%s:%o"
+                .formatted(
+                        Files.getAttribute(path, "unix:uid"),
+                        Files.getAttribute(path, "unix:gid"),
+                        (int) Files.getAttribute(path, "unix:mode") & 07777);
     }
 
     private static void setPermissions(Path path, String permissions) throws IOException {

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,12 +29,35 @@ class StagingDirectoryTest {
     @CsvSource({"rwxr-xr-x, rwxr-xr-x", "rwxrwxr-x, rwxr-xr-x", "rwxrwx---, rwx------"})
     void givesASubstituteGroupOnlyTheAccessOfAllUsers(String sourceMode, String expectedMode)
             throws Exception {
+        Path target = copyWithoutGroup(createSource(sourceMode));
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(target)))
+                .isEqualTo(expectedMode);
+    }
+
+    @Test
+    void limitsASubstituteGroupInTheDefaultAcl() throws Exception {
+        Path source = createSource("rwxrwxr-x");
+        OutputMarkerTest.assumeAcl(
+                source,
+                PosixAcls.DEFAULT_ACL,
+                Map.of(PosixAcls.OWNER, 7, PosixAcls.OWNING_GROUP, 7, PosixAcls.OTHER, 5));
+
+        Path file = Files.createFile(copyWithoutGroup(source).resolve("part"));
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-r--r--");
+    }
+
+    private Path createSource(String mode) throws IOException {
         assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "chown requires root");
         Path source = Files.createDirectory(directory.resolve("source"));
         Files.setAttribute(source, "unix:gid", 65534);
-        Files.setPosixFilePermissions(source, PosixFilePermissions.fromString(sourceMode));
-        Path target = directory.resolve("target");
+        return Files.setPosixFilePermissions(source, PosixFilePermissions.fromString(mode));
+    }
 
+    private Path copyWithoutGroup(Path source) throws Exception {
+        Path target = directory.resolve("target");
         Process process =
                 new ProcessBuilder(
                                 "setpriv",
@@ -50,7 +75,6 @@ class StagingDirectoryTest {
 
         assertThat(process.waitFor()).as(output).isZero();
         assertThat(Files.getAttribute(target, "unix:gid")).isNotEqualTo(65534);
-        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(target)))
-                .isEqualTo(expectedMode);
+        return target;
     }
 }

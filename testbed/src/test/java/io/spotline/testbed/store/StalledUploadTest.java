@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uploads without a reply, to a store that answers other requests. */
 class StalledUploadTest extends StoreServerFixture {
@@ -103,6 +104,26 @@ class StalledUploadTest extends StoreServerFixture {
         // Under load, the repetition itself can need an extension.
         assertThat(readRequestLog("HEAD_BUCKET")).hasSizeLessThan(5);
         assertThat(store.readBytes(URI_TEXT)).isEqualTo(content);
+    }
+
+    @Test
+    @ExpectedToFail("A slow copy reports no progress, so it looks like one whose reply is lost")
+    void sendsASlowPartCopyOnce() throws Exception {
+        store.putBytes("s3://data/source", generateBytes(1 << 20));
+        faults.addRule(createRule("PUT", "object", Action.HOLD_BEFORE));
+        faults.addRule(createRule("PUT", "object", Action.INVALID_REQUEST));
+        try (ObjectStore client = createStoreWithTimeouts(Duration.ofSeconds(10), Duration.ZERO)) {
+            Future<Boolean> copy =
+                    startTask(
+                            () ->
+                                    client.copyObject(
+                                            store.headObject("s3://data/source"), URI_TEXT));
+            waitUntil(
+                    "the copy has ended or its timeout was extended",
+                    () -> copy.isDone() || !readRequestLog("HEAD_BUCKET").isEmpty());
+            faults.releaseAllRequests();
+            assertThat(copy.get()).isTrue();
+        }
     }
 
     @Test
