@@ -5,6 +5,8 @@
 - **Cause:** A generated file was examined only if it was a script, and only if an argument named it.
 - **Fix:** The smallest generated texts, up to 1 MiB together, are examined, also if a side script names them.
 - **Wrong guess:** The first fix limited each file alone. A tester (a model) of it exhausted a 512 MiB heap with 96 data files.
+  It also missed subdirectories and files that a generated script names, and took the sequences in generated rows for variables, which slowed jobs and prevented reuse beyond 256 keys.
+  Generated text without an operator is now data, in which only paths count.
 - **Cost:** In a job with retention, each process scans those texts, and the worker hashes the files that they name. Small generated data that names a directory, or over 256 files in all, makes the stage run again.
-- **Test:** `ScriptCorpusTest.scansATextThatTheFunctionWrites`, `scansOnlyTheSmallestMebibyteOfGeneratedData`
-- **Open:** Paths in larger generated data, or in the standard input, belong to [the reads that no scanned text names](resume-ignores-external-reads.md).
+- **Test:** `ScriptCorpusTest.scansATextThatTheFunctionWrites`, `scansOnlyTheSmallestMebibyteOfGeneratedData`, `scansAGeneratedTextInASubdirectoryOrBehindAnother`, `takesNoWordOfGeneratedRowsForAVariable`
+- **Open:** Paths in larger generated data, in a generated file that only a wildcard or an installed script names, or in the standard input, belong to [the reads that no scanned text names](resume-ignores-external-reads.md).

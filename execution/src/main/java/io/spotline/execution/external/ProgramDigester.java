@@ -5,16 +5,13 @@ import static io.spotline.protocol.ProgramVersions.UNPROVEN_NAME;
 import io.spotline.protocol.ProgramVersions;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -107,7 +104,8 @@ public final class ProgramDigester implements Closeable {
         List<ScriptText> arguments = concatenateLists(fixedArguments, extraArguments);
         List<ScriptText> sideTexts = sideFiles.listTexts(sideFileDirectory, arguments, environment);
         List<ScriptText> generatedTexts =
-                readGeneratedTexts(concatenateLists(arguments, sideTexts));
+                new GeneratedTexts(workingDirectory, sideFileDirectory, environment.variables)
+                        .readTexts(concatenateLists(arguments, sideTexts));
         if (!generatedTexts.isEmpty()) {
             sideTexts =
                     sideFiles.listTexts(
@@ -153,37 +151,6 @@ public final class ProgramDigester implements Closeable {
                     derivedKey, key -> new ProgramDependencies(key, environment));
         }
         return dependenciesByKey;
-    }
-
-    /**
-     * Returns the files that the job's function has written to the working directory, and that
-     * {@code namingTexts} name. Of those that are no scripts, only the smallest are read, up to
-     * {@link ScriptText#MAX_DATA_BYTES} in all.
-     */
-    private List<ScriptText> readGeneratedTexts(List<ScriptText> namingTexts) throws IOException {
-        List<ScriptText> texts = new ArrayList<>();
-        Map<Path, Long> sizesByDataFile = new TreeMap<>();
-        for (String name : FileDigests.readNames(workingDirectory)) {
-            Path file = workingDirectory.resolve(name);
-            if (namingTexts.stream().anyMatch(text -> text.containsName(name))
-                    && !Files.exists(sideFileDirectory.resolve(name))
-                    && Files.isRegularFile(file)) {
-                if (ScriptText.isScript(file)) {
-                    texts.add(ScriptText.readFile(file, environment.variables));
-                } else {
-                    sizesByDataFile.put(file, Files.size(file));
-                }
-            }
-        }
-        long totalBytes = 0;
-        for (Map.Entry<Path, Long> entry :
-                sizesByDataFile.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
-            totalBytes += entry.getValue();
-            if (totalBytes <= ScriptText.MAX_DATA_BYTES) {
-                texts.add(ScriptText.readFile(entry.getKey(), environment.variables));
-            }
-        }
-        return texts;
     }
 
     private static List<String> listFixedNames(List<ScriptText> texts) {

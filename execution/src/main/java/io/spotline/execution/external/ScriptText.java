@@ -164,6 +164,12 @@ final class ScriptText {
 
     /** Returns an empty text for a binary file. */
     static ScriptText readFile(Path file, Map<String, String> environment) throws IOException {
+        return readFile(file, environment, /* isGenerated= */ false);
+    }
+
+    /** A generated file is data unless it is a script, or is small and has an operator. */
+    static ScriptText readFile(Path file, Map<String, String> environment, boolean isGenerated)
+            throws IOException {
         String name = FileDigests.getFileName(file);
         if (isElfFile(file)) {
             return new ScriptText("", Kind.ELF, environment);
@@ -189,10 +195,12 @@ final class ScriptText {
                     environment,
                     new TextRemainder(file, MAX_DATA_BYTES));
         }
+        int maxWordListBytes = isGenerated ? 0 : MAX_WORD_LIST_BYTES;
         int maxCodeBytes =
-                OPERATOR.matcher(text).find() ? MAX_POSSIBLE_SCRIPT_BYTES : MAX_WORD_LIST_BYTES;
+                OPERATOR.matcher(text).find() ? MAX_POSSIBLE_SCRIPT_BYTES : maxWordListBytes;
         boolean isData =
-                (size > maxCodeBytes && name.contains(".")) || TABLE_NAME.matcher(name).matches();
+                (size > maxCodeBytes && (isGenerated || name.contains(".")))
+                        || TABLE_NAME.matcher(name).matches();
         return new ScriptText(text, isData ? Kind.DATA : Kind.POSSIBLE_SCRIPT, environment);
     }
 

@@ -377,6 +377,31 @@ class ScriptCorpusTest {
                 .containsKey(directory + "/data/panel_1.txt");
     }
 
+    @ParameterizedTest
+    @CsvSource({"job/run.sh, job/run.sh", "run.sh, params.conf", "run.sh, conf/params.conf"})
+    void scansAGeneratedTextInASubdirectoryOrBehindAnother(String scriptName, String textName)
+            throws IOException {
+        writeFile("work/" + scriptName, ". ./" + textName);
+        writeFile("work/" + textName, "PANEL=ROOT/data/panel_1.txt");
+
+        assertThat(createDigester("none").digestPrograms(List.of("sh"), List.of(scriptName)))
+                .containsKey(directory + "/data/panel_1.txt");
+    }
+
+    /** Otherwise every process would add a key, and the stage would exceed their limit. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sample", "sample.txt"})
+    void takesNoWordOfGeneratedRowsForAVariable(String name) throws IOException {
+        writeFile("work/" + name, "ACGT\t1\n");
+        Map<String, Long> digests =
+                createDigester("none").digestPrograms(List.of("wc"), List.of(name));
+
+        writeFile("work/" + name, "TTGA\t1\n");
+
+        assertThat(createDigester("none").digestPrograms(List.of("wc"), List.of(name)))
+                .isEqualTo(digests);
+    }
+
     /** The words of all generated data would exhaust the heap. */
     @Test
     void scansOnlyTheSmallestMebibyteOfGeneratedData() throws IOException {
