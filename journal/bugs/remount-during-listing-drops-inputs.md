@@ -7,6 +7,9 @@
   A page of a listing starts again if its own directory has changed, and fails if a subdirectory has.
 - Wrong guesses, shown by a tester (a model) of the first fix: It reported an unavailable store, so the client repeated the request and listed the bare mount point.
   It also checked only the root of a recursive listing, which missed a volume below it.
+  A later tester (a model) showed that the check of subdirectories gave status 500 to 24 of 4,336 listings of `spotline store` beside deletions, so it now compares only the device.
+  The same tester unmounted the target of a matched link, which is now refused as dangling.
+- Open: A directory that is renamed after its parent's listing counts as deleted. Refusing that would also refuse each submission beside a short-lived directory. A nested bind mount of the same device is unnoticed.
 - Rejected: Expanding every glob twice doubles the listing on NFS. Failing on any vanished entry refuses a directory in which a program renames temporary files.
 - Cost: Four more `stat` calls per listed directory. A submission is also refused, and must be repeated, if a directory without a match is moved just while it is listed. An unmount that begins and ends between two consecutive system calls is still unnoticed.
 - Test: `InterruptedListingTest`. Only the testers' scripts cover the checks within a page, which has no point at which a test can pause it.

@@ -3,14 +3,15 @@ package io.spotline.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
  * The device and inode of a directory. They distinguish an absent file from an absent volume, since
  * both give the same error.
  */
-record DirectoryIdentity(Path directory, String fileKey) {
+record DirectoryIdentity(Path directory, long device, long inode) {
     /** A directory was replaced or has vanished during its listing. */
     static final class ChangedException extends IOException {
         private static final long serialVersionUID = 1;
@@ -23,11 +24,14 @@ record DirectoryIdentity(Path directory, String fileKey) {
     /** Returns empty unless {@code directory} is an accessible directory. */
     static Optional<DirectoryIdentity> findIdentity(Path directory) {
         try {
-            BasicFileAttributes attributes =
-                    Files.readAttributes(directory, BasicFileAttributes.class);
-            return attributes.isDirectory()
+            Map<String, Object> attributes =
+                    Files.readAttributes(directory, "unix:isDirectory,dev,ino");
+            return Boolean.TRUE.equals(attributes.get("isDirectory"))
                     ? Optional.of(
-                            new DirectoryIdentity(directory, String.valueOf(attributes.fileKey())))
+                            new DirectoryIdentity(
+                                    directory,
+                                    (Long) Objects.requireNonNull(attributes.get("dev")),
+                                    (Long) Objects.requireNonNull(attributes.get("ino"))))
                     : Optional.empty();
         } catch (IOException _) {
             return Optional.empty();
@@ -38,6 +42,10 @@ record DirectoryIdentity(Path directory, String fileKey) {
         if (hasChanged()) {
             throw new ChangedException(directory);
         }
+    }
+
+    boolean hasAnotherDevice() {
+        return findIdentity(directory).filter(current -> current.device != device).isPresent();
     }
 
     boolean hasChanged() {

@@ -83,12 +83,12 @@ public final class DirectoryListing {
         return new ListPage(objects, directoryUris, null);
     }
 
-    /** A deletion leaves the remaining ancestors unchanged, but an unmount uncovers another one. */
+    /** An unmount uncovers a directory on another device, unlike a deletion. */
     private static void checkNestedVolume(Path path, Map<Path, DirectoryIdentity> subdirectories)
             throws DirectoryIdentity.ChangedException {
         DirectoryIdentity ancestor = subdirectories.get(LocalFiles.findExistingAncestor(path));
-        if (ancestor != null) {
-            ancestor.checkUnchanged();
+        if (ancestor != null && ancestor.hasAnotherDevice()) {
+            throw new DirectoryIdentity.ChangedException(ancestor.directory());
         }
     }
 

@@ -189,10 +189,7 @@ public final class Globs {
             return;
         }
         if (pattern.isLiteral() && !isLastSegment) {
-            if (!StorageUris.isS3Uri(prefix)
-                    && UnresolvedEntries.isDanglingLink(StorageUris.getPath(prefix))) {
-                recordUnresolvedEntry(prefix);
-            }
+            recordDanglingLink(prefix);
             addMatches(prefix + "/", segments[1]);
             return;
         }
@@ -224,6 +221,8 @@ public final class Globs {
             if (pattern.matchesPath(uri.substring(directoryUri.length(), uri.length() - 1))
                     && names.classifyFile(uri, 1) != InputNames.Kind.AUXILIARY) {
                 addMatches(uri, isLastSegment ? "" : segments[1]);
+                // The link's volume can have been unmounted since the listing.
+                recordDanglingLink(uri.substring(0, uri.length() - 1));
             }
         }
     }
@@ -274,6 +273,13 @@ public final class Globs {
                     && new UnresolvedEntries(directoryUri, glob).mayContainMatch(uri)) {
                 recordUnresolvedEntry(uri);
             }
+        }
+    }
+
+    private void recordDanglingLink(String uri) {
+        if (!StorageUris.isS3Uri(uri)
+                && UnresolvedEntries.isDanglingLink(StorageUris.getPath(uri))) {
+            recordUnresolvedEntry(uri);
         }
     }
 

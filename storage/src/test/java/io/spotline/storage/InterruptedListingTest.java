@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A renamed directory stands for a volume that is unmounted briefly. */
 class InterruptedListingTest {
@@ -32,21 +35,60 @@ class InterruptedListingTest {
         }
     }
 
+    @Test
+    void refusesALinkWhoseTargetVanishesAfterTheListingOfItsParent() throws IOException {
+        Path target = Files.createDirectory(directory.resolve("target"));
+        Files.createSymbolicLink(
+                Files.createDirectory(directory.resolve("in")).resolve("second"), target);
+
+        assertThatThrownBy(() -> expandGlobAndRename(target)).hasMessageContaining("dangling link");
+    }
+
+    @Test
+    @ExpectedToFail("A listed directory that is absent counts as deleted")
+    void refusesADirectoryThatIsRenamedAfterTheListingOfItsParent() throws IOException {
+        Path sample = Files.createDirectories(directory.resolve("in/second"));
+
+        assertThatThrownBy(() -> expandGlobAndRename(sample)).hasMessageContaining("moved");
+    }
+
+    /** Renames {@code sample} while the glob lists an earlier directory. */
+    private void expandGlobAndRename(Path sample) throws IOException {
+        Files.writeString(sample.resolve("reads.txt"), "read");
+        Files.writeString(
+                Files.createDirectory(directory.resolve("in/first")).resolve("reads.txt"), "read");
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            InvocationHandler renameSample =
+                    (_, method, arguments) -> {
+                        if (String.valueOf(arguments[0]).contains("/first/")
+                                && Files.exists(sample)) {
+                            Files.move(sample, sample.resolveSibling("renamed"));
+                        }
+                        return method.invoke(store, arguments);
+                    };
+            Globs.expandGlob(
+                    createProxy(renameSample), StorageUris.resolveGlob("in/*/*.txt", directory));
+        }
+    }
+
+    private ObjectStore createProxy(InvocationHandler handler) {
+        return (ObjectStore)
+                Proxy.newProxyInstance(
+                        getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, handler);
+    }
+
     private ObjectStore hideVolumeForSecondSample(ObjectStore store) {
         Path volume = directory.resolve("volume");
         Path hiddenVolume = directory.resolve("hidden");
-        return (ObjectStore)
-                Proxy.newProxyInstance(
-                        getClass().getClassLoader(),
-                        new Class<?>[] {ObjectStore.class},
-                        (_, method, arguments) -> {
-                            String uri = String.valueOf(arguments[0]);
-                            if (uri.contains("/second/") && Files.exists(volume)) {
-                                Files.move(volume, hiddenVolume);
-                            } else if (uri.contains("/third/") && Files.exists(hiddenVolume)) {
-                                Files.move(hiddenVolume, volume);
-                            }
-                            return method.invoke(store, arguments);
-                        });
+        return createProxy(
+                (_, method, arguments) -> {
+                    String uri = String.valueOf(arguments[0]);
+                    if (uri.contains("/second/") && Files.exists(volume)) {
+                        Files.move(volume, hiddenVolume);
+                    } else if (uri.contains("/third/") && Files.exists(hiddenVolume)) {
+                        Files.move(hiddenVolume, volume);
+                    }
+                    return method.invoke(store, arguments);
+                });
     }
 }
