@@ -7,6 +7,8 @@
 - **Wrong guess:** The first fix limited each file alone. A tester (a model) of it exhausted a 512 MiB heap with 96 data files.
   It also missed subdirectories and files that a generated script names, and took the sequences in generated rows for variables, which slowed jobs and prevented reuse beyond 256 keys.
   Generated text without an operator is now data, in which only paths count.
+  Two later testers (models) showed that `sort in > out` then was data, and that GTF files, which start with `#!`, were scripts without a limit on their sum and exhausted the heap.
+  A redirection, `~/` and `/*` are now operators, a shebang needs a slash, and the scripts have one limit. A generated module that is imported by its stem is still missed.
 - **Cost:** In a job with retention, each process scans those texts, and the worker hashes the files that they name. Small generated data that names a directory, or over 256 files in all, makes the stage run again.
 - **Test:** `ScriptCorpusTest.scansATextThatTheFunctionWrites`, `scansOnlyTheSmallestMebibyteOfGeneratedData`, `scansAGeneratedTextInASubdirectoryOrBehindAnother`, `takesNoWordOfGeneratedRowsForAVariable`
 - **Open:** Paths in larger generated data, in a generated file that only a wildcard or an installed script names, or in the standard input, belong to [the reads that no scanned text names](resume-ignores-external-reads.md).

@@ -23,6 +23,7 @@ final class GeneratedTexts {
     private final List<ScriptText> texts = new ArrayList<>();
     private final Set<Path> scriptFiles = new HashSet<>();
     private final Map<Path, Long> sizesByDataFile = new TreeMap<>();
+    private long scriptBytes;
 
     GeneratedTexts(Path workingDirectory, Path sideFileDirectory, Map<String, String> variables) {
         this.workingDirectory = workingDirectory;
@@ -65,6 +66,11 @@ final class GeneratedTexts {
                 if (!ScriptText.isScript(file)) {
                     sizesByDataFile.put(file, Files.size(file));
                 } else if (scriptFiles.add(file)) {
+                    scriptBytes += Files.size(file);
+                    if (scriptBytes > ScriptText.MAX_SCRIPT_BYTES) {
+                        throw new IOException(
+                                "the generated scripts are too large: scriptBytes=" + scriptBytes);
+                    }
                     texts.add(ScriptText.readFile(file, variables));
                 }
             }

@@ -19,6 +19,7 @@ final class NameScanner {
     private static final Pattern PARENT_OR_WILDCARD =
             Pattern.compile(
                     "\\.\\./|[/'\"]\\.\\.[^.]|\\b(cd|pushd) +\\.\\.|pardir|parent\\.parent|parents\\[|dirname.*dirname"
+                            + "|%/(\\*/|\\w)|rev-parse|parent\\.with_name"
                             + "|(\\$\\w++|[})])\"?/[\\w./-]*+\"?[*?${]|\\*\\.[a-z]|glob\\b|(list|scan|iter|open|read)dir");
 
     /** With pwd, a shell only computes the directory's path. */

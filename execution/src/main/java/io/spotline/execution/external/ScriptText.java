@@ -35,6 +35,10 @@ final class ScriptText {
     static final Pattern SCRIPT_NAME =
             Pattern.compile(".*\\.(sh|bash|py|pl|pm|[rR]|rb|[cm]?js|awk|lua)");
 
+    /** The header of a GTF file also starts with "#!". */
+    private static final Pattern SHEBANG = Pattern.compile("#![ \t]*/");
+
+    private static final int MAX_SHEBANG_PREFIX_BYTES = 16;
     private static final String ELF_MAGIC = "\177ELF";
 
     /**
@@ -43,7 +47,7 @@ final class ScriptText {
     static final int MAX_SCRIPT_BYTES = 2 << 20;
 
     private static final int MAX_WORD_LIST_BYTES = 4 << 10;
-    private static final Pattern OPERATOR = Pattern.compile("[$=(|<]| -|\":|: ");
+    private static final Pattern OPERATOR = Pattern.compile("[$=(|<]| [->]|~/|/\\*|\":|: ");
     private static final Pattern POSSIBLE_PATH = Pattern.compile("/(\\w++/|[A-Za-z_]\\w)");
     private static final Pattern EXTENSION_REMOVAL =
             Pattern.compile("%\\.\\*|splitext|with_suffix|\\.stem\\b|rsplit|sans_ext");
@@ -210,7 +214,7 @@ final class ScriptText {
 
     static boolean isScript(Path file) throws IOException {
         return SCRIPT_NAME.matcher(FileDigests.getFileName(file)).matches()
-                || readPrefix(file, 2).equals("#!");
+                || SHEBANG.matcher(readPrefix(file, MAX_SHEBANG_PREFIX_BYTES)).lookingAt();
     }
 
     boolean canBeCode() {

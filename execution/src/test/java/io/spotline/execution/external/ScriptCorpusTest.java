@@ -205,6 +205,10 @@ class ScriptCorpusTest {
                 "cd \"$(dirname \"$0\")\"\ncat chr?.bed",
                 "cd \"$(dirname \"$0\")\"\ncat chr$c.bed",
                 "HERE=$(dirname \"$0\")\n. \"$HERE/panels.sh\"",
+                "HERE=$(dirname $0)\ncat ${HERE%/tools}/data/panel_1.txt",
+                "cat ${0%/*/*}/data/panel_1.txt",
+                "cat $(git -C $(dirname $0) rev-parse --show-toplevel)/data/panel_1.txt",
+                "open(Path(__file__).parent.with_name('data') / 'panel_1.txt')",
                 "require('../lib/score')",
                 "import { score } from '../lib/score.mjs'",
                 "from ..constants import DEPTH"
@@ -400,6 +404,55 @@ class ScriptCorpusTest {
 
         assertThat(createDigester("none").digestPrograms(List.of("wc"), List.of(name)))
                 .isEqualTo(digests);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sort in > out", "sort ~/panel_1.txt", "sort ROOT/data/*.txt"})
+    void takesAGeneratedCommandWithoutAnExtensionForCode(String command) throws IOException {
+        Path file = writeFile("work/job", command);
+
+        assertThat(ScriptText.readFile(file, variables, /* isGenerated= */ true).canBeCode())
+                .isTrue();
+    }
+
+    @Test
+    void takesAGeneratedAnnotationForData() throws IOException {
+        writeFile("work/genes.gtf", "#!genome-build GRCh38\n" + "1\tgene\n".repeat(400_000));
+
+        assertThat(createDigester("none").digestPrograms(List.of("wc"), List.of("genes.gtf")))
+                .doesNotContainKey(ProgramVersions.UNPROVEN_NAME);
+    }
+
+    @Test
+    void generatedScriptsBeyondTheLimitPreventReuse() throws IOException {
+        writeFile("work/first.sh", "wc\n".repeat(400_000));
+        writeFile("work/second.sh", "wc\n".repeat(400_000));
+
+        assertThat(
+                        createDigester("none")
+                                .digestPrograms(List.of("sh"), List.of("first.sh", "second.sh")))
+                .containsKey(ProgramVersions.UNPROVEN_NAME);
+    }
+
+    @Test
+    @ExpectedToFail("A generated file is named only by its full name")
+    void scansAGeneratedModuleThatAGeneratedScriptImports() throws IOException {
+        writeFile("work/run.py", "import params");
+        writeFile("work/params.py", "PANEL = 'ROOT/data/panel_1.txt'");
+
+        assertThat(createDigester("none").digestPrograms(List.of("sh"), List.of("run.py")))
+                .containsKey(directory + "/data/panel_1.txt");
+    }
+
+    @Test
+    @ExpectedToFail("The $0 of awk in double quotes counts as the script's own path")
+    void noticesAParentLookupBesideADoubleQuotedAwkProgram() throws IOException {
+        List<Map<String, Long>> records =
+                recordScript(
+                        "FILE=ROOT/data/panel_1.txt\nawk \"{print \\$0}\" $(dirname $FILE)/lib/depth.conf");
+
+        writeFile("data/lib/depth.conf", "2");
+        assertThat(records).noneMatch(this::isReusable);
     }
 
     /** The words of all generated data would exhaust the heap. */
