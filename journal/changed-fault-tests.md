@@ -133,3 +133,12 @@ These changes of tests accompany the fixes of exports and multipart uploads. The
 | `ExportContract.leavesNoMarkerIfKilledAfterAnOverlappingDeletion` | The deletion uses a real listing, from just after the first copy, instead of one that omits staged objects by name. It covers both markers, and both cases fail without the fix. |
 | `ExportContract.withdrawsItsMarkersFromAReusedDestination` | Two more cases write the marker after the deletion of its source, so `withdrawMarkers` must delete it. |
 | The checker's `check_exports` | A completed export may have only a staged marker that was written after `_SUCCESS`, as by a former leader. |
+
+The independent testers (models) of the last fixes read their changes of tests. These are all that were not as strict or stricter:
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| 730a6bcd | `FullFileSystemIT.failsOversizedCommandWhileMostOfTheBudgetIsFree` | Weaker. It passed, and is now expected to fail, without its `dd` case and its assertion on the message. Its replacement occupies 1/64 of the disk instead of a quarter. The change was kept, because the earlier rule failed valid jobs. |
+| 4a73ef94 | `ExportContract.leavesNoMarkerIfKilledAfterAnOverlappingDeletion` | No longer expected to fail, but with an easier scenario. `leavesNoMarkerAfterADeletionThatEndsAfterTheExport` has the remaining one. |
+| e9f3b6f9 | `repeatsAMultipartCompletionWithoutExtendingItsTimeout` | No longer expected to fail, but it permits four extensions instead of none. |
+| a30e89fb | `ProgramDigesterTest` | The same assertions in a fixed environment. The class no longer uses the inherited one. |

@@ -6,6 +6,7 @@
 - **Cost:** None during an outage, which the probe detects within 3 s.
 - **What remains:** Measured once at that latency, from the release of the last task to the job's end: 29 s with 0.3.0, and 85 s without a withdrawn attempt. The difference is 13 more sequential requests and one more wait for the log.
   They are the checks for foreign data and damaged parts before the decision, before the attempt and after it is logged. Each prevents a wrong output, so none was removed. At 20 ms per request they take about 0.3 s (calculated).
+  A tester (a model) of the fix measured 98 s against 44 s at that latency, and 259 s against 85 s at 7 s, where the false stall still appears. That case is open, and has no test.
 - **Test:** `SlowStoreTest.keepsAnAttemptWhileAReachableStoreWritesTheLogSlowly`
 
-Found by an independent tester (a model) of outputs. Fixed.
+Found by an independent tester (a model) of outputs. Partly fixed.
