@@ -136,7 +136,7 @@ public final class ClusterScheduler implements Scheduler {
                 JobRun job = jobsById.get(jobId);
                 if (job != null) {
                     job.setEnding(true);
-                    job.isEndDelayed = true;
+                    job.markEndDelayed();
                     job.runningStages.stream()
                             .flatMap(stage -> stage.attempts.stream())
                             .toList()

@@ -412,4 +412,8 @@ public final class JobRun {
             isEndDelayed = true;
         }
     }
+
+    public void markEndDelayed() {
+        isEndDelayed = true;
+    }
 }
