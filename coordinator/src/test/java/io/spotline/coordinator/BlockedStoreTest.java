@@ -5,7 +5,10 @@ import static io.spotline.coordinator.ScriptedWorker.createRegistration;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -13,12 +16,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A file operation on a blocked mount keeps the carrier of a virtual thread, so one such operation
  * per core would stop all virtual threads.
  */
 class BlockedStoreTest extends SingleMemberFixture {
+    /** Exceeds the 3 s after which a leader reports a silent store as unreachable. */
+    private static final Duration BLOCK_DURATION = Duration.ofSeconds(5);
+
     @Test
     void callsStoreOnlyOnPlatformThreads() throws Exception {
         Set<String> expectedCallerNames =
@@ -52,6 +59,54 @@ class BlockedStoreTest extends SingleMemberFixture {
 
     @Test
     void limitsThreadsOfBlockedStoreProbes() throws Exception {
+        assertThat(callWithBlockedProbes(this::requestProbe)).isEqualTo(503);
+        waitUntil("a probe succeeds", () -> requestProbe() == 200);
+    }
+
+    @Test
+    @ExpectedToFail("A probe that blocks on the old mount never releases its permit.")
+    void probesAReplacedMountWhileEarlierProbesBlock() throws Exception {
+        int statusCode =
+                callWithBlockedProbes(
+                        () -> {
+                            Thread.sleep(BLOCK_DURATION);
+                            return requestProbe();
+                        });
+
+        assertThat(statusCode).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail("Only an exception gives a publication a stall reason.")
+    void reportsAStallWhileTheOutputMountBlocks() throws Exception {
+        String jobId = group.submitJob("output");
+        CompletableFuture<Boolean> mountResumption = new CompletableFuture<>();
+        AtomicInteger blockedCallCount = new AtomicInteger();
+        group.store.callListener =
+                _ -> {
+                    if (isCalledBy("JobPublisher")) {
+                        blockedCallCount.incrementAndGet();
+                        mountResumption.join();
+                    }
+                };
+        String stallReason;
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            waitUntil("both tasks are leased", () -> worker.tasks.size() == 2);
+            worker.completeTasks(2);
+            waitUntil("the commit blocks", () -> blockedCallCount.get() > 0);
+            Thread.sleep(BLOCK_DURATION);
+            stallReason = group.getJob(jobId).getStallReason();
+        } finally {
+            mountResumption.complete(true);
+        }
+        // The publication must end before the deletion of the temporary directory.
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+
+        assertThat(stallReason).contains("the output");
+    }
+
+    /** Calls {@code request} while 16 probes block. Later probes reach the store. */
+    private int callWithBlockedProbes(Callable<Integer> request) throws Exception {
         CountDownLatch mountLatch = new CountDownLatch(1);
         AtomicInteger blockedProbeCount = new AtomicInteger();
         group.store.lookupListener =
@@ -67,12 +122,11 @@ class BlockedStoreTest extends SingleMemberFixture {
                     var _ = clients.submit(this::requestProbe);
                     waitUntil("the probe blocks", () -> blockedProbeCount.get() >= expectedCount);
                 }
-                assertThat(requestProbe()).isEqualTo(503);
+                return request.call();
             } finally {
                 mountLatch.countDown();
             }
         }
-        waitUntil("a probe succeeds", () -> requestProbe() == 200);
     }
 
     private int requestProbe() throws Exception {

@@ -1,12 +1,20 @@
 package io.spotline.coordinator;
 
 import static io.spotline.testsupport.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.testsupport.Conditions;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WaitRequestTest {
     @Test
@@ -46,5 +54,55 @@ class WaitRequestTest {
             assertThat(group.sendForwardedRequest(follower, path + "?wait_seconds=6").statusCode())
                     .isEqualTo(200);
         }
+    }
+
+    @Test
+    @ExpectedToFail("The REST server's unbounded pool has one platform thread per request.")
+    void keepsNoPlatformThreadPerWaitingClient(@TempDir Path directory) throws Exception {
+        int clientCount = 100;
+        List<Socket> sockets = new ArrayList<>();
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.startAllMembers();
+            String jobId = group.submitJob("output");
+            CoordinatorAddress address = group.addresses.getFirst();
+            while (sockets.size() < clientCount) {
+                sockets.add(new Socket(address.host(), address.port()));
+                startWaitRequest(sockets.getLast(), jobId, group.credentials.getApiToken());
+            }
+            long threadCount =
+                    Thread.getAllStackTraces().keySet().stream()
+                            .filter(thread -> thread.getName().startsWith("rest-"))
+                            .count();
+
+            assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
+            for (Socket socket : sockets) {
+                assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+                        .contains("HTTP/1.1 200", "\"cancelled\"");
+            }
+            assertThat(threadCount).isLessThan(clientCount / 2);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    /** Returns after status 100, which the server sends from the thread that runs the handler. */
+    private static void startWaitRequest(Socket socket, String jobId, String token)
+            throws IOException {
+        String request =
+                String.join(
+                        "\r\n",
+                        "GET /v1/jobs/" + jobId + "?wait_seconds=600 HTTP/1.1",
+                        "Authorization: Bearer " + token,
+                        "Expect: 100-continue",
+                        "Connection: close",
+                        "\r\n");
+        socket.setSoTimeout(Math.toIntExact(Conditions.TIMEOUT.toMillis()));
+        socket.getOutputStream().write(request.getBytes(US_ASCII));
+        String expectedPrefix = "HTTP/1.1 100";
+        assertThat(socket.getInputStream().readNBytes(expectedPrefix.length()))
+                .asString(US_ASCII)
+                .isEqualTo(expectedPrefix);
     }
 }

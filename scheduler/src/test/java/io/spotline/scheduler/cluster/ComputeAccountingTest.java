@@ -395,4 +395,23 @@ class ComputeAccountingTest {
                 .map(record -> record.getAccounting().getWallSeconds())
                 .anyMatch(seconds -> seconds >= 10);
     }
+
+    @Test
+    @ExpectedToFail("A failing job has no accounting until its end has been delayed for 60 s.")
+    void continuesAccountingWhileAFailureIsBrieflyDelayed() {
+        // The leader withholds the job_ended record while it cannot read the output.
+        cluster.commitsRecords = false;
+        cluster.failTask(
+                cluster.leases.getFirst(), FailureKind.FAILURE_KIND_FATAL, "the input has changed");
+        cluster.commitsRecords = true;
+
+        for (int second = 0; second < 50; second++) {
+            cluster.advanceTime(SECOND_MICROS);
+        }
+
+        assertThat(cluster.records)
+                .filteredOn(MetadataRecord::hasAccounting)
+                .map(record -> record.getAccounting().getBilledWorkerSeconds())
+                .anyMatch(seconds -> seconds >= 60);
+    }
 }
