@@ -15,6 +15,7 @@ import io.spotline.storage.PosixAcls.Principal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,38 @@ class OutputMarkerTest {
 
         assertThat(Files.getAttribute(Files.createFile(attempts.resolve("part")), "unix:gid"))
                 .isEqualTo(60);
+    }
+
+    @Test
+    @ExpectedToFail("A subdirectory does not inherit the ACL entries of the parent's writers")
+    void admitsTheParentGroupToASubdirectoryOfTheAttempts() throws IOException {
+        Path attempts = createAttempts(createOutput("0:50:2775", "0:60:2750"));
+        assumeTrue(
+                !PosixAcls.readAcl(attempts, ACCESS_ACL).isEmpty(), "the file system has no ACLs");
+
+        Path subdirectory = Files.createDirectories(attempts.resolve("result"));
+
+        var principals = new HashSet<>(PosixAcls.readAcl(subdirectory, ACCESS_ACL).keySet());
+        principals.add(
+                new Principal(GROUP_TAG, (int) Files.getAttribute(subdirectory, "unix:gid")));
+        assertThat(principals).contains(new Principal(GROUP_TAG, 50));
+    }
+
+    @Test
+    @ExpectedToFail("The output's named user entry takes precedence over the parent's group")
+    void admitsAWriterOfTheParentWhoIsANamedReaderOfTheOutput() throws IOException {
+        Path outputDirectory = createOutput("0:50:2775", "0:60:2750");
+        var workerUser = new Principal(USER_TAG, 1001);
+        assumeAcl(
+                outputDirectory,
+                ACCESS_ACL,
+                Map.of(OWNER, 7, workerUser, 5, OWNING_GROUP, 5, MASK, 5, OTHER, 0));
+
+        Map<Principal, Integer> acl =
+                PosixAcls.readAcl(createAttempts(outputDirectory), ACCESS_ACL);
+
+        assertThat(acl.getOrDefault(workerUser, acl.get(new Principal(GROUP_TAG, 50))))
+                .isEqualTo(7);
     }
 
     private Path createOutput(String parentPermissions, String outputPermissions)

@@ -169,6 +169,16 @@ class FullFileSystemIT extends WorkerFaultFixture {
     }
 
     @Test
+    @ExpectedToFail("A worker does not know which device was full for a failed command")
+    void failsCommandOnAnotherFullDeviceWhileTheBudgetIsPartlyOccupied() throws Exception {
+        Files.write(fillFileSystem(), new byte[FILE_SYSTEM_BYTES / 4]);
+
+        String jobId = submitCommand("cat >/dev/full");
+
+        assertThat(awaitFailureOrStall(jobId)).isEqualTo(JobStates.FAILED);
+    }
+
+    @Test
     void failsJobWhoseTaskExceedsTheEmptyFileSystem() throws Exception {
         String jobId = submitCommand("cat /dev/zero >scratch 2>/dev/null; sleep 600");
 

@@ -5,6 +5,7 @@ import static io.spotline.scheduler.cluster.ScriptedCluster.JOB_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.Releases;
+import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobFiles;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
@@ -16,14 +17,17 @@ import io.spotline.protocol.message.RetainedData;
 import io.spotline.protocol.message.RetainedUpload;
 import io.spotline.protocol.message.RetainedUploadFinished;
 import io.spotline.protocol.message.SourceTask;
+import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageResult;
 import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source of three tasks is reused, or is saved after its job's end. */
 class ResumeTest {
@@ -70,6 +74,31 @@ class ResumeTest {
 
         assertThat(cluster.createReport().getReusedComputeSeconds()).isEqualTo(1.200012);
         assertThat(cluster.createReport().getComputeSeconds()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("A stage's result does not record the core count of its tasks")
+    void countsTheCoresOfTheEarlierJobAsReused() {
+        var earlierCluster = new ScriptedCluster();
+        earlierCluster.addWorker(1, 4);
+        earlierCluster.submitChain(2, TASK_COUNT, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        earlierCluster.finishStagesBefore(1);
+        StageCompleted completion =
+                earlierCluster.records.stream()
+                        .filter(MetadataRecord::hasStageCompleted)
+                        .findFirst()
+                        .orElseThrow()
+                        .getStageCompleted();
+        long singleCoreMicros =
+                completion.getComputeMicrosList().stream().mapToLong(Long::longValue).sum();
+
+        startResumedJob(
+                Releases.CURRENT.getName(),
+                4,
+                createResult().toBuilder().setCompletion(completion).build());
+
+        assertThat(cluster.createReport().getReusedComputeSeconds())
+                .isEqualTo(singleCoreMicros / 1e6);
     }
 
     @Test
@@ -184,6 +213,10 @@ class ResumeTest {
     }
 
     private void startResumedJob(String releaseName, int coreCount) {
+        startResumedJob(releaseName, coreCount, createResult());
+    }
+
+    private void startResumedJob(String releaseName, int coreCount, StageResult result) {
         cluster.addWorker(1, 4);
         cluster.addWorker(2, 4);
         JobSubmitted.Builder submission = JobSubmitted.newBuilder();
@@ -209,7 +242,7 @@ class ResumeTest {
                 .getResumptionBuilder()
                 .setSourceJobId(SOURCE_JOB_ID)
                 .addStagesBuilder()
-                .setResult(createResult());
+                .setResult(result);
         cluster.commitRecord(
                 MetadataRecord.newBuilder().setJobId(JOB_ID).setJobSubmitted(submission));
     }

@@ -3,6 +3,7 @@ package io.spotline.testbed.store;
 import static io.spotline.testbed.store.StoreFixtures.writeAttempts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -416,6 +417,72 @@ interface ExportContract extends AssembledFilesContract {
                 });
 
         assertThat(listPaths("plain")).contains("_SUCCESS", "_manifest.json");
+    }
+
+    @Test
+    @ExpectedToFail("The file check after the manifest ignores an existing success marker")
+    default void keepsTheMarkersOfAConcurrentExportAfterAConsumerRemovesAFile() throws IOException {
+        commitOutput("out", 1);
+        String prefix = getBaseUri() + "plain/";
+
+        var _ =
+                catchThrowable(
+                        () ->
+                                exportThroughProxy(
+                                        (_, method, arguments) -> {
+                                            Object result = invokeStore(method, arguments);
+                                            if (isWriteOf(
+                                                    prefix + "_manifest.json", method, arguments)) {
+                                                exportOutput("out", "plain");
+                                                getStore()
+                                                        .deleteObject(
+                                                                prefix + "counts/part-00001.tsv");
+                                            }
+                                            return result;
+                                        }));
+
+        assertThat(listPaths("plain")).contains("_SUCCESS", "_manifest.json");
+    }
+
+    @Test
+    @ExpectedToFail("A marker that is absent after its successful copy is copied again")
+    default void writesAConsumedSuccessMarkerOnlyOnce() throws IOException {
+        commitOutput("out", 1);
+        String markerUri = getBaseUri() + "plain/_SUCCESS";
+        AtomicBoolean isConsumed = new AtomicBoolean();
+
+        exportThroughProxy(
+                (_, method, arguments) -> {
+                    Object result = invokeStore(method, arguments);
+                    if (isWriteOf(markerUri, method, arguments) && !isConsumed.getAndSet(true)) {
+                        getStore().deleteObject(markerUri);
+                    }
+                    return result;
+                });
+
+        assertThat(listPaths("plain")).doesNotContain("_SUCCESS");
+    }
+
+    @Test
+    @ExpectedToFail("Only the claim is checked after the copy of the success marker")
+    default void leavesNoSuccessMarkerIfAFileIsDeletedBeforeItsCopy() throws IOException {
+        commitOutput("out", 1);
+        String prefix = getBaseUri() + "plain/";
+
+        var _ =
+                catchThrowable(
+                        () ->
+                                exportThroughProxy(
+                                        (_, method, arguments) -> {
+                                            if (isWriteOf(prefix + "_SUCCESS", method, arguments)) {
+                                                getStore()
+                                                        .deleteObject(
+                                                                prefix + "counts/part-00001.tsv");
+                                            }
+                                            return invokeStore(method, arguments);
+                                        }));
+
+        assertThat(listPaths("plain")).doesNotContain("_SUCCESS");
     }
 
     @Test
