@@ -142,3 +142,5 @@ The independent testers (models) of the last fixes read their changes of tests. 
 | 4a73ef94 | `ExportContract.leavesNoMarkerIfKilledAfterAnOverlappingDeletion` | No longer expected to fail, but with an easier scenario. `leavesNoMarkerAfterADeletionThatEndsAfterTheExport` has the remaining one. |
 | e9f3b6f9 | `repeatsAMultipartCompletionWithoutExtendingItsTimeout` | No longer expected to fail, but it permits four extensions instead of none. |
 | a30e89fb | `ProgramDigesterTest` | The same assertions in a fixed environment. The class no longer uses the inherited one. |
+| c88b3bdb | `OutputMarkerTest` | The same rows, with the intended new expectations. Weaker in that they are skipped, not failed, if `PosixAcls.writeAcl` returns false. |
+| a9c14204 | `releasesTheWorkersOfAJobWhoseEndIsDelayed` | It lost its cases of a delayed commit, which is an expected failure and a known issue again. |

@@ -9,6 +9,9 @@
   Generated text without an operator is now data, in which only paths count.
   Two later testers (models) showed that `sort in > out` then was data, and that GTF files, which start with `#!`, were scripts without a limit on their sum and exhausted the heap.
   A redirection, `~/` and `/*` are now operators, a shebang needs a slash, and the scripts have one limit. A generated module that is imported by its stem is still missed.
+  They also showed that VCF chunks used up the limit, so that a configuration was skipped, and that a path inside the working directory failed an unchanged resumption.
+  Genomic files no longer count, a skipped file of up to 64 KiB makes the stage run again, and those paths are ignored.
+  Generated JSON rows still count as code, which prevents reuse beyond 256 keys. Treating them as data would miss generated commands.
 - **Cost:** In a job with retention, each process scans those texts, and the worker hashes the files that they name. Small generated data that names a directory, or over 256 files in all, makes the stage run again.
-- **Test:** `ScriptCorpusTest.scansATextThatTheFunctionWrites`, `scansOnlyTheSmallestMebibyteOfGeneratedData`, `scansAGeneratedTextInASubdirectoryOrBehindAnother`, `takesNoWordOfGeneratedRowsForAVariable`
+- **Test:** `ScriptCorpusTest.scansATextThatTheFunctionWrites`, `scansOnlyTheSmallestMebibyteOfGeneratedData`, `scansAGeneratedTextInASubdirectoryOrBehindAnother`, `takesNoWordOfGeneratedRowsForAVariable`, `neverOmitsASmallConfigurationBesideGeneratedChunks`, `ignoresAnAbsolutePathInsideTheWorkingDirectory`
 - **Open:** Paths in larger generated data, in a generated file that only a wildcard or an installed script names, or in the standard input, belong to [the reads that no scanned text names](resume-ignores-external-reads.md).

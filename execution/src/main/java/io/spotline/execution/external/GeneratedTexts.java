@@ -47,6 +47,10 @@ final class GeneratedTexts {
             totalBytes += entry.getValue();
             if (totalBytes <= ScriptText.MAX_DATA_BYTES) {
                 texts.add(ScriptText.readFile(entry.getKey(), variables, /* isGenerated= */ true));
+            } else if (entry.getValue() <= ScriptText.MAX_POSSIBLE_SCRIPT_BYTES) {
+                throw new IOException(
+                        "too many generated files precede the possible configuration "
+                                + entry.getKey());
             }
         }
         return texts;
@@ -55,7 +59,8 @@ final class GeneratedTexts {
     private void addNamedFiles(Path directory, List<ScriptText> namingTexts) throws IOException {
         for (String name : FileDigests.readNames(directory)) {
             Path file = directory.resolve(name);
-            if (namingTexts.stream().noneMatch(text -> text.containsName(name))) {
+            if (ScriptText.GENOMIC_FILE_NAME.matcher(name).matches()
+                    || namingTexts.stream().noneMatch(text -> text.containsName(name))) {
                 continue;
             }
             if (Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {

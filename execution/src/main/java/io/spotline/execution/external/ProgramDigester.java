@@ -120,6 +120,10 @@ public final class ProgramDigester implements Closeable {
         Set<ScriptText> texts = new HashSet<>(concatenateLists(fixedTexts, varyingTexts));
         for (ScriptText text : texts) {
             NameScanner scanner = new NameScanner(text, environment);
+            if (generatedTexts.contains(text)) {
+                // These are the command's own temporary files.
+                scanner.keys.removeIf(key -> key.startsWith(workingDirectory + "/"));
+            }
             keys.addAll(scanner.keys);
 
             if (arguments.contains(text)) {

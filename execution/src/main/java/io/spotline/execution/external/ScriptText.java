@@ -64,12 +64,12 @@ final class ScriptText {
     private static final Pattern OWN_DIRECTORY =
             Pattern.compile(
                     "BASH_SOURCE|\\$\\{0%|(?i:__file__)|__dir|FindBin|sys\\.path\\[0]|import\\.meta|--file=");
-    private static final int MAX_POSSIBLE_SCRIPT_BYTES = 64 << 10;
+    static final int MAX_POSSIBLE_SCRIPT_BYTES = 64 << 10;
     static final int MAX_DATA_BYTES = 1 << 20;
     private static final Pattern TABLE_NAME = Pattern.compile(".*\\.[ct]sv");
 
     /** The paths in the headers of these formats describe how the file was made. */
-    private static final Pattern GENOMIC_FILE_NAME =
+    static final Pattern GENOMIC_FILE_NAME =
             Pattern.compile(".*\\.(vcf|sam|bed|f(ast)?[aq]|fai|dict|amb|ann|g[tf]f3?)");
 
     private static final Pattern WORD = Pattern.compile("(?U)\\.?\\w[\\w.+-]*+");

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -453,6 +454,46 @@ class ScriptCorpusTest {
 
         writeFile("data/lib/depth.conf", "2");
         assertThat(records).noneMatch(this::isReusable);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"vcf, true", "txt, false"})
+    void neverOmitsASmallConfigurationBesideGeneratedChunks(String extension, boolean isProven)
+            throws IOException {
+        List<String> names = new ArrayList<>(List.of("params.conf"));
+        writeFile("work/params.conf", "PANEL=ROOT/data/panel_1.txt" + "\n".repeat(60_000));
+        for (int index = 0; index < 21; index++) {
+            names.add(index + "." + extension);
+            writeFile("work/" + names.getLast(), "1\n".repeat(25_000));
+        }
+
+        assertThat(createDigester("none").digestPrograms(List.of("wc"), names))
+                .containsKey(
+                        isProven ? directory + "/data/panel_1.txt" : ProgramVersions.UNPROVEN_NAME);
+    }
+
+    /** That directory is deleted with the command, so no later check could find the file. */
+    @Test
+    void ignoresAnAbsolutePathInsideTheWorkingDirectory() throws IOException {
+        Path rows = writeFile("work/rows.txt", "1");
+        writeFile("work/list.txt", rows.toString());
+
+        assertThat(createDigester("none").digestPrograms(List.of("wc"), List.of("list.txt")))
+                .doesNotContainKeys(rows.toString(), ProgramVersions.UNPROVEN_NAME);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "Small generated text with an operator can be code, whose words can be variables")
+    void takesNoWordOfGeneratedJsonForAVariable() throws IOException {
+        writeFile("work/rows.txt", "{\"bases\": \"ACGT\"}");
+        Map<String, Long> digests =
+                createDigester("none").digestPrograms(List.of("wc"), List.of("rows.txt"));
+
+        writeFile("work/rows.txt", "{\"bases\": \"TTGA\"}");
+
+        assertThat(createDigester("none").digestPrograms(List.of("wc"), List.of("rows.txt")))
+                .isEqualTo(digests);
     }
 
     /** The words of all generated data would exhaust the heap. */
