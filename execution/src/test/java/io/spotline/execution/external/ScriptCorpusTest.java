@@ -496,6 +496,16 @@ class ScriptCorpusTest {
                 .isEqualTo(digests);
     }
 
+    @Test
+    @ExpectedToFail("Only a generated script with an extension or a shebang names other files")
+    void scansAFileThatAGeneratedMakefileIncludes() throws IOException {
+        writeFile("work/Makefile", "include config.mk\nall: $(PANEL)");
+        writeFile("work/config.mk", "PANEL=ROOT/data/panel_1.txt");
+
+        assertThat(createDigester("none").digestPrograms(List.of("wc"), List.of("Makefile")))
+                .containsKey(directory + "/data/panel_1.txt");
+    }
+
     /** The words of all generated data would exhaust the heap. */
     @Test
     void scansOnlyTheSmallestMebibyteOfGeneratedData() throws IOException {
