@@ -33,7 +33,12 @@ import java.util.stream.Stream;
  * name that a hosts file maps to any loopback address, so nothing depends on the location.
  */
 public final class GenerateFixtures {
-    private record StoppedJob(String name, int stageIndex) {}
+    /** @param jobClass a class with a jar of its own, or null for the release's job */
+    private record StoppedJob(String name, int stageIndex, String jobClass) {
+        StoppedJob(String name, int stageIndex) {
+            this(name, stageIndex, null);
+        }
+    }
 
     /**
      * @param jobClasses the job's class, and those that it uses
@@ -74,7 +79,16 @@ public final class GenerateFixtures {
                     Set.of(0, 2, 3),
                     " --retain-completed --retain=87600h",
                     List.of(new StoppedJob("stopped-runs", 36), new StoppedJob("stopped-late", 33),
-                            new StoppedJob("stopped-lookup", 26), new StoppedJob("stopped-early", 4))));
+                            new StoppedJob("stopped-lookup", 26), new StoppedJob("stopped-early", 4))),
+            // Commit 3ec2dd6. The jobs of 0.3.0, and one with a checkpoint of Math's intrinsics.
+            "0.4.0", new Release(
+                    List.of("FrozenRunsJob", "FrozenLookupJob", "FrozenJob"),
+                    List.of("adaptive", "adaptive", "adaptive"),
+                    Set.of(0, 2, 3),
+                    " --retain-completed --retain=87600h",
+                    List.of(new StoppedJob("stopped-runs", 36), new StoppedJob("stopped-late", 33),
+                            new StoppedJob("stopped-lookup", 26), new StoppedJob("stopped-early", 4),
+                            new StoppedJob("stopped-math", 1, "FrozenMathJob"))));
 
     private static final String HOST_NAME = "coordinator.test";
     private static final int COORDINATOR_PORT = 7070;
@@ -122,13 +136,17 @@ public final class GenerateFixtures {
         LocalFiles.deleteTree(work);
     }
 
-    private void createJobFiles() throws Exception {
-        String classes = work.resolve("classes").toString();
+    private void createJar(String jarName, List<String> jobClasses) {
+        String classes = work.resolve("classes-" + jarName).toString();
         runTool("javac", Stream.concat(
                         Stream.of("-cp", System.getProperty("java.class.path"), "-d", classes),
-                        release.jobClasses().stream().map(name -> name + ".java"))
+                        jobClasses.stream().map(name -> name + ".java"))
                 .toArray(String[]::new));
-        runTool("jar", "--create", "--file=" + work.resolve("job.jar"), "-C", classes, ".");
+        runTool("jar", "--create", "--file=" + work.resolve(jarName), "-C", classes, ".");
+    }
+
+    private void createJobFiles() throws Exception {
+        createJar("job.jar", release.jobClasses());
         // Most rows have key 7, so the join divides that key's range among several tasks.
         StringBuilder input = new StringBuilder();
         for (int index = 0; index < 3000; index++) {
@@ -165,7 +183,13 @@ public final class GenerateFixtures {
             submit += " --policy=checkpoint-all";
             for (StoppedJob job : release.stoppedJobs()) {
                 holdCheckpoint(faults, job.stageIndex());
-                String jobId = runCommand(submit.formatted(job.name()));
+                String command = submit.formatted(job.name());
+                if (job.jobClass() != null) {
+                    createJar(job.name() + ".jar", List.of(job.jobClass()));
+                    command = command.replace(submitCommand, "submit " + job.name() + ".jar " + job.jobClass())
+                            .replaceFirst(" --input=\\S+", "");
+                }
+                String jobId = runCommand(command);
                 waitUntil(() -> isStoppedAt(client.getJob(jobId), job.stageIndex()));
                 printStages(client.getJob(jobId));
             }

@@ -62,7 +62,8 @@ class FrozenReleaseIT {
                         "stopped-late",
                         33,
                         "stopped-runs",
-                        36));
+                        36)),
+        V0_4_0("0.4.0", V0_3_0.partCount, V0_3_0.stoppedStageIndexes);
 
         final String version;
         final int partCount;
