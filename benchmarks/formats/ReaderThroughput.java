@@ -5,7 +5,7 @@ import io.spotline.api.CsvOptions;
 import io.spotline.api.TsvOptions;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
-import io.spotline.execution.TaskEnvironment;
+import io.spotline.execution.SourceEnvironment;
 import io.spotline.execution.source.CsvFormat;
 import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.source.TextFormat;
@@ -21,7 +21,6 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +31,7 @@ import java.util.List;
  *
  * <p>Arguments: a format name from {@link #createFormat} and a file. See docs/formats.md.
  */
-public final class ReaderThroughput implements TaskEnvironment {
+public final class ReaderThroughput implements SourceEnvironment {
     private static final int TRIAL_COUNT = 3;
     private static final long MIN_TRIAL_NANOS = 1_500_000_000;
 
@@ -98,26 +97,6 @@ public final class ReaderThroughput implements TaskEnvironment {
     @Override
     public long getMemoryBudgetBytes() {
         return 256 << 20;
-    }
-
-    @Override
-    public List<MemorySegment> getInputSegments(int inputIndex) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Path getScratchDirectory() {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Path getOutputFile() {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public boolean isCancelled() {
-        return false;
     }
 
     /** Decompresses without parsing, and emits the content's length. */

@@ -2,9 +2,7 @@ package io.spotline.execution;
 
 import io.spotline.execution.partition.Compression;
 import io.spotline.execution.pipe.SideFileSource;
-import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -13,7 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the worker provides to one task attempt. */
-public interface TaskEnvironment {
+public interface TaskEnvironment extends SourceEnvironment {
     /**
      * Returns the blocks of input {@code inputIndex}: one segment per partition of the task's
      * {@code InputRange}, in partition order, holding the file's bytes for the range of buckets.
@@ -28,20 +26,6 @@ public interface TaskEnvironment {
     default int @Nullable [] getSegmentTaskIndexes(int inputIndex) {
         return null;
     }
-
-    /**
-     * Opens the stored bytes of the split's object from {@code offset} to the object's end. The
-     * stream resumes after network errors. An {@link IOException} from this method or the stream
-     * must reach the worker as the cause of the {@link TaskFailedException}.
-     */
-    InputStream openSource(InputSplit split, long offset) throws IOException;
-
-    default InputAnnotations getInputAnnotations() {
-        return InputAnnotations.NONE;
-    }
-
-    /** Returns the heap bytes that the task's buffers may use before they spill. */
-    long getMemoryBudgetBytes();
 
     /** Returns a directory for spill files, which the worker deletes after the attempt. */
     Path getScratchDirectory() throws IOException;

@@ -145,6 +145,11 @@ final class DirectoryObjectStore implements ObjectStore {
         return etag.get();
     }
 
+    @Override
+    public boolean copyObject(ObjectInfo source, String uri) throws IOException {
+        return CrossStoreCopier.copyObject(this, source, uri);
+    }
+
     /** Like {@link #putIfAbsent}, with the bytes of {@code input}. */
     static boolean createObject(String uri, InputStream input) throws IOException {
         return writeObject(

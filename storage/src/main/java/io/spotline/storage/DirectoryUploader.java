@@ -75,7 +75,7 @@ public final class DirectoryUploader {
     private void uploadFiles(List<ObjectInfo> files, Consumer<ObjectInfo> onUploaded)
             throws IOException {
         for (ObjectInfo file : files) {
-            Globs.checkRegularFile(file);
+            LocalFiles.checkRegularFile(file);
             if (selectPhase(file) == Phase.MANIFESTS) {
                 String outputUri = getParentUri(file.uri());
                 Optional<OutputManifest> manifest = OutputManifest.findManifest(store, outputUri);
@@ -221,7 +221,7 @@ public final class DirectoryUploader {
 
     private static void checkListedFiles(
             ObjectStore store, String outputUri, OutputManifest manifest) throws IOException {
-        ParallelTransfers.transferFiles(
+        OutputTransfers.transferFiles(
                 manifest.files(),
                 file -> {
                     Optional<ObjectInfo> object = store.findObject(outputUri + file.object());

@@ -125,7 +125,7 @@ public final class Globs {
             if (error != null) {
                 throw error;
             }
-            checkRegularFile(object);
+            LocalFiles.checkRegularFile(object);
             ObjectInfo pinned =
                     StorageUris.isS3Uri(object.uri())
                             ? object
@@ -145,16 +145,6 @@ public final class Globs {
             throw new IllegalArgumentException(
                     "glob=%s matches %s, which is inside a committed output whose manifest does not list it; move it away, or name it without a wildcard"
                             .formatted(glob, unlistedMatchUris.first()));
-        }
-    }
-
-    static void checkRegularFile(ObjectInfo object) throws StorageException {
-        if (!object.isRegularFile()) {
-            throw new StorageException(
-                    object.uri(),
-                    object.uri()
-                            + " is a dangling link, has a name that is not UTF-8, or is not a regular file",
-                    null);
         }
     }
 

@@ -208,4 +208,14 @@ public final class LocalFiles {
         return !Files.exists(directory)
                 || (Files.isDirectory(directory) && listChildren(directory).isEmpty());
     }
+
+    static void checkRegularFile(ObjectInfo object) throws StorageException {
+        if (!object.isRegularFile()) {
+            throw new StorageException(
+                    object.uri(),
+                    object.uri()
+                            + " is a dangling link, has a name that is not UTF-8, or is not a regular file",
+                    null);
+        }
+    }
 }

@@ -141,30 +141,7 @@ public interface ObjectStore extends AutoCloseable {
      *
      * @return false if an object exists, which stays; it can be this copy after a lost reply
      */
-    default boolean copyObject(ObjectInfo source, String uri) throws IOException {
-        if (findObject(uri).isPresent()) {
-            return false;
-        }
-        if (!StorageUris.isS3Uri(uri)) {
-            try (InputStream input = openObject(source, 0)) {
-                return DirectoryObjectStore.createObject(uri, input);
-            }
-        }
-        if (!StorageUris.isS3Uri(source.uri())) {
-            DirectoryObjectStore.checkVersion(source);
-            boolean isCreated = putFileIfAbsent(uri, StorageUris.getPath(source.uri()));
-            DirectoryObjectStore.checkVersion(source);
-            return isCreated;
-        }
-        Path file = Files.createTempFile("spotline-copy-", null);
-        try (InputStream input = openObject(source, 0);
-                var output = Files.newOutputStream(file)) {
-            input.transferTo(output);
-            return putFileIfAbsent(uri, file);
-        } finally {
-            Files.deleteIfExists(file);
-        }
-    }
+    boolean copyObject(ObjectInfo source, String uri) throws IOException;
 
     /**
      * Copies a small object to {@code uri}, unless {@code sourceUri} is absent. Within one S3

@@ -87,7 +87,7 @@ public final class OutputExporter {
         Map<String, ObjectInfo> copiesByPath = claimDestination();
         progress.set(new Progress(0, 0, 0));
         Set<OutputManifest.Entry> intactFiles = ConcurrentHashMap.newKeySet();
-        ParallelTransfers.transferFiles(
+        OutputTransfers.transferFiles(
                 manifest.files(),
                 file -> {
                     if (isIntactCopy(copiesByPath.get(file.path()), file)) {
@@ -172,7 +172,7 @@ public final class OutputExporter {
             throws IOException {
         Set<OutputManifest.Entry> startedFiles = ConcurrentHashMap.newKeySet();
         AtomicReference<@Nullable StorageException> firstFailure = new AtomicReference<>();
-        ParallelTransfers.transferFiles(
+        OutputTransfers.transferFiles(
                 files,
                 file -> {
                     try {

@@ -74,7 +74,7 @@ public final class OutputReader {
         Map<String, ObjectInfo> objectsByPath = pinFiles(outputUri, manifest);
         try (var download = DownloadDirectory.createDirectory(LocalFiles.getParent(target));
                 var staging = download.createStagingDirectory(manifest, target)) {
-            ParallelTransfers.transferFiles(
+            OutputTransfers.transferFiles(
                     manifest.files(),
                     file ->
                             downloadPart(

@@ -3,13 +3,10 @@ package io.spotline.storage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Runs file transfers on a few threads. The first failure cancels the others. */
 final class ParallelTransfers {
@@ -46,21 +43,6 @@ final class ParallelTransfers {
                 executor.shutdownNow();
             }
         }
-    }
-
-    /** Transfers each index after its file, because tools warn about one that is older. */
-    static void transferFiles(
-            List<OutputManifest.Entry> files, Transfer<OutputManifest.Entry> transfer)
-            throws IOException {
-        Set<String> paths =
-                files.stream().map(OutputManifest.Entry::path).collect(Collectors.toSet());
-        Predicate<OutputManifest.Entry> isIndex =
-                file ->
-                        paths.contains(
-                                file.path()
-                                        .substring(0, Math.max(0, file.path().lastIndexOf('.'))));
-        transferAll(files.stream().filter(isIndex.negate()).toList(), transfer);
-        transferAll(files.stream().filter(isIndex).toList(), transfer);
     }
 
     /** Returns the cause of {@code failure} if it is an I/O error, and throws it otherwise. */

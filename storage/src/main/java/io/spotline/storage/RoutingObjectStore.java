@@ -51,7 +51,7 @@ abstract class RoutingObjectStore implements ObjectStore {
         ObjectStore store = selectStore(uri);
         return store.equals(selectStore(source.uri()))
                 ? store.copyObject(source, uri)
-                : ObjectStore.super.copyObject(source, uri);
+                : CrossStoreCopier.copyObject(this, source, uri);
     }
 
     @Override

@@ -22,7 +22,7 @@ final class GarbageCollector {
     private GarbageCollector() {}
 
     /** Runs until the thread is interrupted. */
-    static void runCollections(Leader leader, LeaderContext context) throws InterruptedException {
+    static void runCollections(Tenure leader, LeaderContext context) throws InterruptedException {
         JarRepository jars = context.planner().getJars();
         boolean hadUnfinishedJobs = true;
         for (Duration delay = INITIAL_DELAY; ; delay = context.collectionInterval()) {
@@ -48,7 +48,7 @@ final class GarbageCollector {
     }
 
     /** An idle cluster adds no records, so its generation would otherwise never end. */
-    private static void endJarGeneration(Leader leader, JarRepository jars)
+    private static void endJarGeneration(Tenure leader, JarRepository jars)
             throws IOException, InterruptedException {
         long generation = leader.getState().getJarGeneration();
         if (jars.hasJars(generation) || jars.hasJars(generation - 1)) {
@@ -62,7 +62,7 @@ final class GarbageCollector {
         }
     }
 
-    private static void deleteExpiredTaskLogs(Leader leader)
+    private static void deleteExpiredTaskLogs(Tenure leader)
             throws IOException, InterruptedException {
         List<Long> jobIds = leader.getTaskLogs().listJobIds();
         // A former leader would not know the latest jobs.

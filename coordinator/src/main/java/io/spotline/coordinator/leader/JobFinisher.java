@@ -38,12 +38,12 @@ final class JobFinisher {
         void deleteObjects() throws IOException;
     }
 
-    private final Leader leader;
+    private final PublishingTenure leader;
     private final LeaderContext context;
     private final MetadataState state;
     private final Semaphore deletionPermits = new Semaphore(MAX_CONCURRENT_DELETION_COUNT, true);
 
-    JobFinisher(Leader leader, LeaderContext context) {
+    JobFinisher(PublishingTenure leader, LeaderContext context) {
         this.leader = leader;
         this.context = context;
         state = leader.getState();
@@ -88,7 +88,7 @@ final class JobFinisher {
         void runTask(JobSubmitted job) throws IOException, InterruptedException;
     }
 
-    private void startTask(Consumer<Leader.Task> taskStarter, StateRecord decision, JobTask task) {
+    private void startTask(Consumer<Tenure.Task> taskStarter, StateRecord decision, JobTask task) {
         state.findActiveSubmission(decision.getRecord().getJobId())
                 .ifPresent(
                         job ->

@@ -66,14 +66,14 @@ final class JobPublisher {
         void runStep() throws IOException, InterruptedException;
     }
 
-    private final Leader leader;
+    private final PublishingTenure leader;
     private final ObjectStore store;
     private final OutputPublisher publisher;
     private final Map<Long, String> problemsByJobId = new ConcurrentHashMap<>();
     private final Map<Long, Set<ObjectInfo>> verifiedObjectsByJobId = new ConcurrentHashMap<>();
     private final Map<Long, Integer> rejectionCountsByJobId = new ConcurrentHashMap<>();
 
-    JobPublisher(Leader leader, ObjectStore store) {
+    JobPublisher(PublishingTenure leader, ObjectStore store) {
         this.leader = leader;
         this.store = store;
         publisher = new OutputPublisher(store);
@@ -433,7 +433,7 @@ final class JobPublisher {
     private void endJob(JobDefinition job, JobReport.Builder outcome)
             throws IOException, InterruptedException {
         JobReport.Builder report =
-                leader.getReporter().createReport(job.getJobId()).toBuilder()
+                leader.createReport(job.getJobId()).toBuilder()
                         .clearStallReason()
                         .mergeFrom(outcome.build());
         leader.getAppender()

@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The threads and components of one tenure. */
-final class Leader {
+final class Leader implements PublishingTenure {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
     private static final long TICK_MICROS = 50_000;
     private static final long FLUSH_POLL_MILLIS = 1000;
@@ -39,11 +39,6 @@ final class Leader {
 
     /** A scheduler that runs this long after its wait for the workers ends a series of failures. */
     private static final Duration STABLE_RUN_DURATION = Duration.ofSeconds(10);
-
-    @FunctionalInterface
-    interface Task {
-        void runTask() throws IOException, InterruptedException;
-    }
 
     private final LeaderContext context;
     private final RaftMember member;
@@ -273,8 +268,8 @@ final class Leader {
         postEvent(new SchedulerEvent.StoreReachabilityChanged(isReachable));
     }
 
-    /** Does nothing before the scheduler has started. */
-    void postEvent(SchedulerEvent event) {
+    @Override
+    public void postEvent(SchedulerEvent event) {
         SchedulerLoop currentLoop = loop;
         if (currentLoop != null) {
             currentLoop.postEvent(event);
@@ -318,18 +313,13 @@ final class Leader {
         return currentLoop == null ? fallback : currentLoop.queryScheduler(query, fallback);
     }
 
-    /**
-     * Runs {@code task} on a platform thread until the tenure ends. Its failure ends the tenure.
-     */
-    void startTask(Task task) {
+    @Override
+    public void startTask(Task task) {
         executeTask(tasks, task);
     }
 
-    /**
-     * Like {@link #startTask}, for tasks of which thousands can wait. {@code task} must not call
-     * the store: a file operation on a blocked mount would keep one of the few carrier threads.
-     */
-    void startVirtualTask(Task task) {
+    @Override
+    public void startVirtualTask(Task task) {
         executeTask(virtualTasks, task);
     }
 
@@ -355,8 +345,8 @@ final class Leader {
         }
     }
 
-    /** Returns whether the group has been recovered from the decision log since the submission. */
-    boolean isRecovered(JobSubmitted submission) {
+    @Override
+    public boolean isRecovered(JobSubmitted submission) {
         return submission.getGroupEpoch() < member.getGroup().getGroupEpoch();
     }
 
@@ -364,32 +354,49 @@ final class Leader {
         return member;
     }
 
-    MetadataState getState() {
+    @Override
+    public MetadataState getState() {
         return member.getState();
     }
 
-    LeaderClock getClock() {
+    @Override
+    public LeaderClock getClock() {
         return clock;
     }
 
-    RecordAppender getAppender() {
+    @Override
+    public RecordAppender getAppender() {
         return appender;
     }
 
-    DecisionWriter getDecisions() {
+    @Override
+    public DecisionWriter getDecisions() {
         return decisions;
     }
 
-    JobPublisher getPublisher() {
+    @Override
+    public JobPublisher getPublisher() {
         return publisher;
     }
 
-    OutputFinder getOutputFinder() {
+    @Override
+    public OutputFinder getOutputFinder() {
         return outputFinder;
     }
 
-    TaskLogWriter getTaskLogs() {
+    @Override
+    public TaskLogWriter getTaskLogs() {
         return taskLogs;
+    }
+
+    @Override
+    public JobReport createReport(long jobId) throws IOException, InterruptedException {
+        return reporter.createReport(jobId);
+    }
+
+    @Override
+    public void raiseWallTime(long jobId, JobReport.Builder finalReport) {
+        reporter.raiseWallTime(jobId, finalReport);
     }
 
     JobReporter getReporter() {
@@ -400,7 +407,8 @@ final class Leader {
         return context.schedulerFailures().getStallReason();
     }
 
-    boolean isStoreReachable() {
+    @Override
+    public boolean isStoreReachable() {
         return storeProbe.isReachable();
     }
 

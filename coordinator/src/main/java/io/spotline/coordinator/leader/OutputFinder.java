@@ -43,7 +43,7 @@ final class OutputFinder {
         boolean checkOutput(JobMetadata job) throws IOException, InterruptedException;
     }
 
-    private final Leader leader;
+    private final PublishingTenure leader;
     private final OutputPublisher publisher;
     private final Map<Long, CompletableFuture<Boolean>> endChecksByJobId =
             new ConcurrentHashMap<>();
@@ -52,7 +52,7 @@ final class OutputFinder {
     /** The jobs whose manifest was absent at the start of this tenure. */
     private final Set<Long> unpublishedJobIds = ConcurrentHashMap.newKeySet();
 
-    OutputFinder(Leader leader, ObjectStore store) {
+    OutputFinder(PublishingTenure leader, ObjectStore store) {
         this.leader = leader;
         publisher = new OutputPublisher(store);
     }
@@ -105,7 +105,7 @@ final class OutputFinder {
                     .clearCounters()
                     .clearRejectedRecordCount();
         }
-        leader.getReporter().raiseWallTime(jobId, end.getJobEndedBuilder());
+        leader.raiseWallTime(jobId, end.getJobEndedBuilder());
         // The retention starts now, however long the check has taken.
         LeaderClock clock = leader.getClock();
         end.setTimeMicros(clock.getNowMicros()).setSystemTimeMicros(clock.getSystemMicros());

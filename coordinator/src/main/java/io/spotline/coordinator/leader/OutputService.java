@@ -37,11 +37,11 @@ public final class OutputService {
 
     private record Export(OutputExporter exporter, FutureTask<OutputExporter.Progress> result) {}
 
-    private final Leader leader;
+    private final Tenure leader;
     private final LeaderContext context;
     private final Map<ExportId, Export> exportsById = new HashMap<>();
 
-    OutputService(Leader leader, LeaderContext context) {
+    OutputService(Tenure leader, LeaderContext context) {
         this.leader = leader;
         this.context = context;
     }

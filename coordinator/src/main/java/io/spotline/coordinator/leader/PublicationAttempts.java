@@ -30,7 +30,7 @@ import java.util.concurrent.TimeUnit;
 final class PublicationAttempts implements PublicationGuard {
     private static final Duration INITIAL_LOG_TIMEOUT = Duration.ofSeconds(10);
 
-    private final Leader leader;
+    private final PublishingTenure leader;
     private final OutputPublisher publisher;
     private final OutputCommit commit;
     private final CommitDecided decision;
@@ -42,7 +42,7 @@ final class PublicationAttempts implements PublicationGuard {
     private volatile boolean hasAttempted;
 
     PublicationAttempts(
-            Leader leader,
+            PublishingTenure leader,
             OutputPublisher publisher,
             OutputCommit commit,
             CommitDecided decision,
@@ -149,7 +149,7 @@ final class PublicationAttempts implements PublicationGuard {
     }
 
     /** Returns whether the job has a decided commit whose output has never been visible. */
-    static boolean hasUnpublishedCommit(Leader leader, long jobId) {
+    static boolean hasUnpublishedCommit(PublishingTenure leader, long jobId) {
         return readState(leader, jobId) != PUBLICATION_STATE_STARTED;
     }
 
@@ -157,7 +157,7 @@ final class PublicationAttempts implements PublicationGuard {
         return readState(leader, commit.jobId());
     }
 
-    private static PublicationState readState(Leader leader, long jobId) {
+    private static PublicationState readState(PublishingTenure leader, long jobId) {
         Optional<JobMetadata> job = leader.getState().findJob(jobId);
         boolean isUnpublishedAtDecision =
                 job.flatMap(found -> found.findRecord(RecordCase.COMMIT_DECIDED))

@@ -27,7 +27,7 @@ final class RetentionService {
     private RetentionService() {}
 
     /** Releases expired data, and the oldest beyond the limits, until the thread is interrupted. */
-    static void runExpiry(Leader leader) throws IOException, InterruptedException {
+    static void runExpiry(Tenure leader) throws IOException, InterruptedException {
         while (true) {
             int jobCount = 0;
             long metadataBytes = 0;
@@ -48,7 +48,7 @@ final class RetentionService {
     }
 
     /** Does nothing if the job retains no data. */
-    static void releaseData(Leader leader, long jobId, String logMessage)
+    static void releaseData(Tenure leader, long jobId, String logMessage)
             throws IOException, InterruptedException {
         RecordOutcome outcome =
                 leader.getAppender()

@@ -30,7 +30,7 @@ final class StoreProbe {
     }
 
     /** Probes overlap, so that the replies of a slow store arrive without long gaps. */
-    void runRequests(Consumer<Leader.Task> taskStarter) throws InterruptedException {
+    void runRequests(Consumer<Tenure.Task> taskStarter) throws InterruptedException {
         while (true) {
             Thread.sleep(PROBE_INTERVAL);
             probePermits.acquire();

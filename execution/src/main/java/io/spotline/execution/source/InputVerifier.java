@@ -1,7 +1,7 @@
 package io.spotline.execution.source;
 
 import io.spotline.api.MalformedRecordException;
-import io.spotline.execution.TaskEnvironment;
+import io.spotline.execution.SourceEnvironment;
 import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.TaskSpec;
@@ -22,7 +22,10 @@ public final class InputVerifier {
      * @param progressListener runs after each read, and can throw to cancel the verification
      */
     public static void verifySplit(
-            InputSplit split, TaskSpec task, TaskEnvironment environment, Runnable progressListener)
+            InputSplit split,
+            TaskSpec task,
+            SourceEnvironment environment,
+            Runnable progressListener)
             throws IOException {
         if (!split.getDigest().isEmpty()
                 && split.getStartOffset() == 0

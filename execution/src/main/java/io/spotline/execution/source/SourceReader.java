@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spotline.api.Emitter;
 import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
-import io.spotline.execution.TaskEnvironment;
+import io.spotline.execution.SourceEnvironment;
 import io.spotline.protocol.DefinitionSet;
 import io.spotline.protocol.message.HeaderDefinition;
 import io.spotline.protocol.message.InputSplit;
@@ -39,13 +39,13 @@ public final class SourceReader {
      * @param rejectHandler receives the bad records; null if they fail the task
      * @throws MalformedRecordException for bad content or the format's own I/O exception; the
      *     message starts with the object's URI
-     * @throws IOException if {@link TaskEnvironment#openSource} or its stream fails
+     * @throws IOException if {@link SourceEnvironment#openSource} or its stream fails
      */
     public static <T> void readSplit(
             InputSplit split,
             @Nullable InputSplit firstObject,
             InputFormat<T> format,
-            TaskEnvironment environment,
+            SourceEnvironment environment,
             @Nullable BiConsumer<byte[], MalformedRecordException> rejectHandler,
             Emitter<T> output)
             throws IOException {
@@ -62,7 +62,7 @@ public final class SourceReader {
             List<InputSplit> laterObjects,
             Consumer<HeaderDefinition> definitionHandler,
             InputFormat<T> format,
-            TaskEnvironment environment,
+            SourceEnvironment environment,
             @Nullable BiConsumer<byte[], MalformedRecordException> rejectHandler,
             Emitter<T> output)
             throws IOException {
@@ -186,7 +186,7 @@ public final class SourceReader {
     }
 
     /** Opens the split's whole object without decompression. */
-    public static InputStream openStoredBytes(InputSplit split, TaskEnvironment environment)
+    public static InputStream openStoredBytes(InputSplit split, SourceEnvironment environment)
             throws IOException {
         return new StoredInput(split, new TrackingOpener(environment::openSource), 0);
     }

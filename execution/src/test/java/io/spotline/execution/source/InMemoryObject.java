@@ -3,19 +3,17 @@ package io.spotline.execution.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.api.InputFormat;
-import io.spotline.execution.TaskEnvironment;
+import io.spotline.execution.SourceEnvironment;
 import io.spotline.protocol.message.InputSplit;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.foreign.MemorySegment;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
 /** One input object and the environment that serves it. */
-public class InMemoryObject implements TaskEnvironment {
+public class InMemoryObject implements SourceEnvironment {
     static final String URI = "s3://bucket/input";
 
     private final String etag = UUID.randomUUID().toString();
@@ -65,25 +63,5 @@ public class InMemoryObject implements TaskEnvironment {
     @Override
     public long getMemoryBudgetBytes() {
         return memoryBudgetBytes;
-    }
-
-    @Override
-    public List<MemorySegment> getInputSegments(int inputIndex) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Path getScratchDirectory() throws IOException {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Path getOutputFile() {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public boolean isCancelled() {
-        return false;
     }
 }
