@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.spotline</groupId>
-      <artifactId>spotline-protocol</artifactId>
+      <artifactId>spotline-plan</artifactId>
     </dependency>
   </dependencies>
 </project>

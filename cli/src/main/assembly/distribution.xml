@@ -51,6 +51,16 @@
       <destName>spotline-execution-${project.version}.pom</destName>
     </file>
     <file>
+      <source>../format/pom.xml</source>
+      <outputDirectory>maven/io/spotline/spotline-format/${project.version}</outputDirectory>
+      <destName>spotline-format-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../plan/pom.xml</source>
+      <outputDirectory>maven/io/spotline/spotline-plan/${project.version}</outputDirectory>
+      <destName>spotline-plan-${project.version}.pom</destName>
+    </file>
+    <file>
       <source>../protocol/pom.xml</source>
       <outputDirectory>maven/io/spotline/spotline-protocol/${project.version}</outputDirectory>
       <destName>spotline-protocol-${project.version}.pom</destName>
@@ -111,6 +121,8 @@
       <useProjectArtifact>false</useProjectArtifact>
       <includes>
         <include>io.spotline:spotline-execution</include>
+        <include>io.spotline:spotline-format</include>
+        <include>io.spotline:spotline-plan</include>
         <include>io.spotline:spotline-protocol</include>
         <include>io.spotline:spotline-storage</include>
       </includes>

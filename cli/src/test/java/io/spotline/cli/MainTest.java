@@ -2,6 +2,8 @@ package io.spotline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.cli.command.CommandLines;
+import io.spotline.cli.error.ExitCode;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +33,7 @@ class MainTest {
         StringWriter errors = new StringWriter();
 
         int exitCode =
-                Main.createCommandLine()
+                CommandLines.createCommandLine()
                         .setErr(new PrintWriter(errors))
                         .execute(arguments.split(" ", -1));
 

@@ -1,11 +1,11 @@
 package io.spotline.coordinator;
 
-import io.spotline.coordinator.leader.LeaderContext;
 import io.spotline.coordinator.replication.RaftSettings;
+import io.spotline.coordinator.tenure.LeaderContext;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.cluster.ClusterScheduler;
-import io.spotline.storage.ObjectStore;
+import io.spotline.storage.object.ObjectStore;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;

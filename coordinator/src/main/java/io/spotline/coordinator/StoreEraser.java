@@ -1,18 +1,18 @@
 package io.spotline.coordinator;
 
-import io.spotline.coordinator.leader.AttemptCleaner;
 import io.spotline.coordinator.metadata.ClusterStore;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.publication.AttemptCleaner;
 import io.spotline.coordinator.replication.DataDirectory;
 import io.spotline.coordinator.replication.GroupRegistry;
 import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.JobDefinition;
-import io.spotline.storage.ListPage;
-import io.spotline.storage.ObjectInfo;
-import io.spotline.storage.ObjectNotFoundException;
-import io.spotline.storage.ObjectStore;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.ListPage;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectNotFoundException;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

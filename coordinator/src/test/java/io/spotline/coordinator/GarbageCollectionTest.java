@@ -3,9 +3,9 @@ package io.spotline.coordinator;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.coordinator.leader.LeaderContext;
+import io.spotline.coordinator.tenure.LeaderContext;
 import io.spotline.protocol.message.SubmitRequest;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;

@@ -18,7 +18,7 @@ import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.protocol.transport.ControlListener;
 import io.spotline.protocol.transport.ControlTimeouts;
 import io.spotline.protocol.transport.Transport;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
 import io.spotline.testsupport.Conditions;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;

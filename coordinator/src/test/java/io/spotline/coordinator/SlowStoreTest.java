@@ -5,7 +5,7 @@ import static io.spotline.coordinator.ScriptedWorker.createRegistration;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.storage.OutputLayout;
+import io.spotline.storage.manifest.OutputLayout;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;

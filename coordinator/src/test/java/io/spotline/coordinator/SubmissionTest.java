@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.spotline.execution.plan.PinnedInputs;
-import io.spotline.execution.source.InputSplits;
+import io.spotline.format.source.InputSplits;
+import io.spotline.format.source.PinnedInputs;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SubmitRequest;
-import io.spotline.storage.InputDigests;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.input.InputDigests;
+import io.spotline.storage.object.StorageUris;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.io.RandomAccessFile;

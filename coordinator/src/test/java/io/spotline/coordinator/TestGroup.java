@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
-import io.spotline.coordinator.leader.LeaderContext;
 import io.spotline.coordinator.replication.RaftAdmin;
+import io.spotline.coordinator.tenure.LeaderContext;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.FreePorts;
 import io.spotline.protocol.Releases;
@@ -24,7 +24,7 @@ import io.spotline.protocol.security.Credentials;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.cluster.ClusterScheduler;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;

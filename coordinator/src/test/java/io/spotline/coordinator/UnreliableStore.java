@@ -1,8 +1,8 @@
 package io.spotline.coordinator;
 
-import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
-import io.spotline.storage.StoreUnavailableException;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StoreUnavailableException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;

@@ -11,7 +11,7 @@ public final class JobFrames {
 
     private JobFrames() {}
 
-    static String createLoaderName() {
+    public static String createLoaderName() {
         return String.valueOf(LOADER_NAME.toCharArray());
     }
 

@@ -1,6 +1,8 @@
 package io.spotline.execution;
 
-import io.spotline.execution.partition.Compression;
+import io.spotline.execution.task.OutputStore;
+import io.spotline.execution.task.TaskEnvironment;
+import io.spotline.format.partition.Compression;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,5 +1,7 @@
 package io.spotline.execution;
 
+import io.spotline.execution.loader.LoadedJob;
+import io.spotline.execution.plan.JobLoader;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.StageGraph;

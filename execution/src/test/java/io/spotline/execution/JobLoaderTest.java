@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
+import io.spotline.execution.loader.JobClassLoader;
+import io.spotline.execution.loader.LoadedJob;
+import io.spotline.execution.plan.JobLoader;
 import io.spotline.testsupport.FileFaults;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,7 +73,7 @@ class JobLoaderTest {
     void showsTheJobOnlyTheJdkTheApiAndItsJar() throws Exception {
         assertThat(checkVisibility("java.sql.Date")).isTrue();
         assertThat(checkVisibility("io.spotline.api.Lookup")).isTrue();
-        assertThat(checkVisibility("io.spotline.execution.JobLoader")).isFalse();
+        assertThat(checkVisibility("io.spotline.execution.plan.JobLoader")).isFalse();
         assertThat(checkVisibility("com.google.protobuf.Message")).isFalse();
     }
 

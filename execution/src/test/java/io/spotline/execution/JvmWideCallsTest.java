@@ -4,6 +4,8 @@ import static java.lang.invoke.MethodType.methodType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.execution.loader.JobClassLoader;
+import io.spotline.execution.plan.JobLoader;
 import io.spotline.protocol.message.JobStart;
 import java.beans.Statement;
 import java.lang.invoke.MethodHandles;

@@ -2,10 +2,13 @@ package io.spotline.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.execution.partition.PartitionFile;
+import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.task.PositionGate;
-import io.spotline.protocol.GridColumns;
-import io.spotline.protocol.Positions;
+import io.spotline.execution.task.RangeEnvironment;
+import io.spotline.execution.task.TaskEnvironment;
+import io.spotline.format.partition.PartitionFile;
+import io.spotline.plan.GridColumns;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputRange;

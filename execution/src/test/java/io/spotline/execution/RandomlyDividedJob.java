@@ -1,8 +1,11 @@
 package io.spotline.execution;
 
-import io.spotline.execution.partition.PartitionFile;
+import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.task.PositionGate;
-import io.spotline.protocol.Positions;
+import io.spotline.execution.task.RangeEnvironment;
+import io.spotline.execution.task.TaskEnvironment;
+import io.spotline.format.partition.PartitionFile;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.Failure;

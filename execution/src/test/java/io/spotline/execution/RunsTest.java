@@ -10,6 +10,8 @@ import io.spotline.api.Job;
 import io.spotline.api.KeyedDataset;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.TestJobs.Result;
+import io.spotline.execution.loader.LoadedJob;
+import io.spotline.execution.plan.JobLoader;
 import io.spotline.protocol.message.RunBoundaries;
 import java.util.Comparator;
 import java.util.Map;

@@ -12,6 +12,8 @@ import io.spotline.api.Job;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.PartitionProcessor;
 import io.spotline.api.Pipeline;
+import io.spotline.execution.loader.LoadedJob;
+import io.spotline.execution.plan.JobLoader;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PartitionInfo;

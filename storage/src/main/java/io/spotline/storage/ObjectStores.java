@@ -1,5 +1,11 @@
 package io.spotline.storage;
 
+import io.spotline.storage.directory.DirectoryObjectStore;
+import io.spotline.storage.object.ListPage;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.s3.S3Config;
+import io.spotline.storage.s3.S3ObjectStore;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Arrays;

@@ -1,5 +1,10 @@
 package io.spotline.storage;
 
+import io.spotline.storage.directory.CrossStoreCopier;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.ObjectWriter;
+import io.spotline.storage.object.WriteGuard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

@@ -1,5 +1,10 @@
 package io.spotline.storage;
 
+import io.spotline.storage.object.ListPage;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.ParallelTransfers;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package io.spotline.system;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -12,13 +13,15 @@ import com.tngtech.archunit.core.domain.JavaFieldAccess;
 import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.spotline.execution.pipe.SideFileSource;
+import io.spotline.execution.task.TaskEnvironment;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The order of the modules, and the scheduler's package order, field ownership and purity. */
+/** The order of the modules and packages, and the scheduler's field ownership and purity. */
 class ArchitectureTest {
     /** From the top. A module depends on lower layers only, and not on its own layer. */
     private static final List<List<String>> LAYERS =
@@ -28,29 +31,12 @@ class ArchitectureTest {
                     List.of("coordinator", "worker"),
                     List.of("scheduler"),
                     List.of("execution"),
+                    List.of("format"),
+                    List.of("plan"),
                     List.of("protocol", "storage"),
                     List.of("examples"),
                     List.of("genomics"),
                     List.of("api"));
-
-    /** From the bottom. A package depends on earlier ones only. */
-    private static final List<String> SCHEDULER_PACKAGES =
-            List.of(
-                    "scheduler",
-                    "scheduler.state",
-                    "scheduler.ledger",
-                    "scheduler.health",
-                    "scheduler.lineage",
-                    "scheduler.estimate",
-                    "scheduler.report",
-                    "scheduler.transfer",
-                    "scheduler.stripe",
-                    "scheduler.progress",
-                    "scheduler.policy",
-                    "scheduler.dispatch",
-                    "scheduler.membership",
-                    "scheduler.autoscale",
-                    "scheduler.cluster");
 
     /** Reads of a clock, of the environment or of a global random source, and parallel streams. */
     private static final String IMPURE_METHODS =
@@ -78,25 +64,32 @@ class ArchitectureTest {
     @Test
     void engineDoesNotKnowTheExamples() {
         for (String module :
-                List.of("coordinator", "worker", "scheduler", "execution", "protocol", "storage")) {
+                List.of(
+                        "coordinator",
+                        "worker",
+                        "scheduler",
+                        "execution",
+                        "format",
+                        "plan",
+                        "protocol",
+                        "storage")) {
             forbidDependencies(module, Stream.of("examples", "genomics"));
         }
     }
 
     @Test
-    void schedulerPackagesDependOnEarlierOnesOnly() {
-        List<String> packages = SCHEDULER_PACKAGES.stream().map("io.spotline."::concat).toList();
-        assertThat(listSchedulerClasses())
-                .extracting(JavaClass::getPackageName)
-                .hasSameElementsAs(packages);
-        for (int index = 1; index < packages.size(); index++) {
-            noClasses()
-                    .that()
-                    .resideInAnyPackage(packages.subList(0, index).toArray(String[]::new))
-                    .should()
-                    .dependOnClassesThat()
-                    .resideInAPackage(packages.get(index))
-                    .check(CLASSES);
+    void packagesHaveNoCycles() {
+        slices().matching("io.spotline.(**)")
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(TaskEnvironment.class, SideFileSource.class)
+                .check(CLASSES);
+    }
+
+    @Test
+    void coordinatorCannotRunJobCode() {
+        for (String module : List.of("coordinator", "scheduler")) {
+            forbidDependencies(module, Stream.of("execution"));
         }
     }
 

@@ -15,7 +15,7 @@ import io.spotline.examples.nightly.Scale;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.storage.OutputReader;
+import io.spotline.storage.output.OutputReader;
 import io.spotline.system.jobs.MisbehavingJob;
 import io.spotline.testbed.store.FaultRule;
 import io.spotline.testbed.trace.Trace;

@@ -10,7 +10,7 @@ import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.StageReport;
-import io.spotline.storage.OutputLayout;
+import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.system.jobs.DeepChainJob;
 import io.spotline.system.jobs.GatedJob;
 import io.spotline.system.jobs.SkewedJob;

@@ -8,7 +8,7 @@ import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.StoredEnvelope;
 import io.spotline.protocol.security.Credentials;
-import io.spotline.storage.LocalFiles;
+import io.spotline.storage.object.LocalFiles;
 import io.spotline.testsupport.Conditions;
 import java.io.IOException;
 import java.nio.file.FileSystem;

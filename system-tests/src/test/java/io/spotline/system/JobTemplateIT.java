@@ -3,7 +3,7 @@ package io.spotline.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
-import io.spotline.storage.LocalFiles;
+import io.spotline.storage.object.LocalFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.jar.JarEntry;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.cli.cluster.Installation;
 import io.spotline.protocol.JobStates;
-import io.spotline.storage.OutputReader;
+import io.spotline.storage.output.OutputReader;
 import io.spotline.system.jobs.JvmStateJob;
 import io.spotline.system.jobs.JvmStateJob.Action;
 import io.spotline.testbed.store.FaultRule;

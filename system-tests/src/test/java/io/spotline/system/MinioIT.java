@@ -12,7 +12,7 @@ import io.spotline.examples.nightly.NightlyDigests.InputId;
 import io.spotline.examples.nightly.NightlyPipeline;
 import io.spotline.examples.nightly.Scale;
 import io.spotline.protocol.FreePorts;
-import io.spotline.storage.S3Config.AccessKey;
+import io.spotline.storage.s3.S3Config.AccessKey;
 import io.spotline.testsupport.MinioServer;
 import java.net.URI;
 import java.nio.file.Path;

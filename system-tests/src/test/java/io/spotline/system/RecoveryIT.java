@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.storage.OutputLayout;
+import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.system.jobs.GatedJob;
 import io.spotline.testbed.store.FaultRule;
 import io.spotline.testbed.store.FaultRule.Action;

@@ -7,14 +7,14 @@ import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.JobSubmission;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.StageReport;
-import io.spotline.storage.ObjectInfo;
-import io.spotline.storage.OutputReader;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.output.OutputReader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

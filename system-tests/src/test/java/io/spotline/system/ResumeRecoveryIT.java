@@ -7,12 +7,12 @@ import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.WorkerStatus;
-import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.object.ObjectInfo;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -4,9 +4,9 @@ import static io.spotline.system.TestCluster.OUTPUT_URI;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.storage.LocalFiles;
-import io.spotline.storage.ObjectInfo;
-import io.spotline.storage.OutputReader;
+import io.spotline.storage.object.LocalFiles;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.output.OutputReader;
 import io.spotline.system.jobs.NamedFilesJob;
 import io.spotline.system.jobs.ShellPipeJob;
 import io.spotline.testbed.store.FaultRule;

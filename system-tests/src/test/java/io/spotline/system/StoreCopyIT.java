@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.object.ObjectInfo;
 import io.spotline.system.jobs.SlowPipeJob;
 import java.nio.file.Files;
 import java.util.Collections;

@@ -4,8 +4,8 @@ import static io.spotline.system.jobs.TsvRoundTripJob.VALUES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.JobStates;
-import io.spotline.storage.OutputReader;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.output.OutputReader;
 import io.spotline.system.jobs.TsvRoundTripJob;
 import java.nio.file.Files;
 import java.nio.file.Path;

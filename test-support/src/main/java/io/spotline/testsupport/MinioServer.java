@@ -1,6 +1,6 @@
 package io.spotline.testsupport;
 
-import io.spotline.storage.S3Config.AccessKey;
+import io.spotline.storage.s3.S3Config.AccessKey;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;

@@ -1,7 +1,7 @@
 package io.spotline.worker;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.spotline.execution.partition.Compression;
+import io.spotline.format.partition.Compression;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.protocol.transport.Addresses;
 import java.lang.management.ManagementFactory;

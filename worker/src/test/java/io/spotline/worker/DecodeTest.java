@@ -7,7 +7,7 @@ import static io.spotline.protocol.message.TransferOutcome.TRANSFER_OUTCOME_SUCC
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.execution.partition.Compression;
+import io.spotline.format.partition.Compression;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;

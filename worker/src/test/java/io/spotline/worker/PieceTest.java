@@ -5,7 +5,7 @@ import static io.spotline.protocol.message.WorkerEvent.EventCase.SPLIT;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;

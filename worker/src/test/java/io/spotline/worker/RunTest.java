@@ -3,7 +3,7 @@ package io.spotline.worker;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.LeaderMessage;

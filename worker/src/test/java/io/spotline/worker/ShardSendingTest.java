@@ -8,7 +8,7 @@ import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_SUCCEEDED;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;

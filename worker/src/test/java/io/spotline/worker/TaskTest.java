@@ -19,7 +19,7 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.WorkerEvent;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -19,7 +19,7 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferOutcome;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package io.spotline.cli.client;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ApiError;
 import io.spotline.protocol.security.Credentials;

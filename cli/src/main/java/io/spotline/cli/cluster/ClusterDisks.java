@@ -1,6 +1,6 @@
 package io.spotline.cli.cluster;
 
-import io.spotline.storage.LocalFiles;
+import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,14 +1,14 @@
 package io.spotline.cli.cluster;
 
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.coordinator.StoreEraser;
 import io.spotline.coordinator.metadata.StoreLayout;
-import io.spotline.storage.LocalFiles;
-import io.spotline.storage.ObjectNotFoundException;
-import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.LocalFiles;
+import io.spotline.storage.object.ObjectNotFoundException;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

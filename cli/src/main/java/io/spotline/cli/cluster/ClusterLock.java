@@ -1,8 +1,8 @@
 package io.spotline.cli.cluster;
 
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
-import io.spotline.storage.LocalFiles;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
+import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

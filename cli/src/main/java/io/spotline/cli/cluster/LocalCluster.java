@@ -1,19 +1,19 @@
 package io.spotline.cli.cluster;
 
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.coordinator.Coordinator;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.CoordinatorStatus;
 import io.spotline.protocol.security.Credentials;
-import io.spotline.storage.LocalFiles;
-import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
-import io.spotline.storage.S3Config;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.LocalFiles;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.s3.S3Config;
 import io.spotline.testbed.trace.Trace;
 import java.io.IOException;
 import java.io.UncheckedIOException;

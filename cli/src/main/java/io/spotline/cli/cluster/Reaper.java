@@ -1,7 +1,7 @@
 package io.spotline.cli.cluster;
 
-import io.spotline.storage.OutputLayout;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.manifest.OutputLayout;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;

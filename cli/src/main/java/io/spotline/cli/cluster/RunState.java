@@ -1,19 +1,19 @@
 package io.spotline.cli.cluster;
 
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.display.Formats;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.coordinator.Coordinator;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.RetainedJobReport;
-import io.spotline.storage.LocalFiles;
-import io.spotline.storage.OutputMarker;
-import io.spotline.storage.StorageException;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.LocalFiles;
+import io.spotline.storage.object.StorageException;
+import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.output.OutputMarker;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package io.spotline.cli.cluster;
 
 import com.google.gson.Gson;
 import com.google.gson.JsonParseException;
-import io.spotline.storage.LocalFiles;
+import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

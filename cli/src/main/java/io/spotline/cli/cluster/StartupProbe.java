@@ -1,8 +1,8 @@
 package io.spotline.cli.cluster;
 
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.protocol.message.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,17 +1,17 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.cluster.ClusterConfig;
 import io.spotline.cli.cluster.LocalChaosTarget;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ConnectionOptions;
 import io.spotline.cli.option.Converters;
 import io.spotline.cli.option.MemberOptions;
 import io.spotline.cli.option.TemporaryClusterOptions;
 import io.spotline.cli.option.WorkerOptions;
 import io.spotline.protocol.CoordinatorAddress;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
 import io.spotline.testbed.chaos.ChaosDriver;
 import io.spotline.testbed.chaos.ReplayConfig;
 import io.spotline.testbed.trace.Trace;

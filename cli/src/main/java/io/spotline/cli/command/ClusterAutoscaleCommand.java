@@ -1,10 +1,10 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.cli.cluster.LocalProvider;
 import io.spotline.cli.driver.FleetDriver;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ClusterDirectoryOption;
 import java.io.IOException;
 import java.time.Duration;

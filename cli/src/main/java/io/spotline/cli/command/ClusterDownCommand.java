@@ -1,10 +1,10 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.cluster.ClusterLock;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ClusterDirectoryOption;
-import io.spotline.storage.LocalFiles;
+import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,18 +1,18 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.cluster.ClusterConfig;
 import io.spotline.cli.cluster.ClusterLock;
 import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.cli.cluster.SavedOptions;
 import io.spotline.cli.display.Formats;
 import io.spotline.cli.display.Table;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ClusterDirectoryOption;
 import io.spotline.cli.option.Converters;
 import io.spotline.cli.option.WorkerOptions;
 import io.spotline.coordinator.CoordinatorConfig;
 import io.spotline.scheduler.AutoscalingConfig;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
 import io.spotline.testbed.trace.TraceGenerator;
 import java.io.IOException;
 import java.nio.file.Path;

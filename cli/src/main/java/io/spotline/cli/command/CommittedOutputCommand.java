@@ -1,15 +1,15 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ConnectionOptions;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.storage.ObjectStore;
-import io.spotline.storage.OutputManifest;
-import io.spotline.storage.OutputReader;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.manifest.OutputManifest;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.output.OutputReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,7 +1,6 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
-import io.spotline.cli.Main;
+import io.spotline.cli.error.ExitCode;
 import java.util.concurrent.Callable;
 import picocli.AutoComplete;
 import picocli.CommandLine.Command;
@@ -12,7 +11,7 @@ import picocli.CommandLine.Command;
 final class CompletionCommand implements Callable<Integer> {
     @Override
     public Integer call() {
-        System.out.print(AutoComplete.bash("spotline", Main.createCommandLine()));
+        System.out.print(AutoComplete.bash("spotline", CommandLines.createCommandLine()));
         return ExitCode.SUCCESS.getNumber();
     }
 }

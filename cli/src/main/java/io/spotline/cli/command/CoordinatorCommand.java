@@ -1,13 +1,13 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.Converters;
 import io.spotline.cli.option.MemberOptions;
 import io.spotline.coordinator.Coordinator;
 import io.spotline.coordinator.CoordinatorConfig;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.scheduler.AutoscalingConfig;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

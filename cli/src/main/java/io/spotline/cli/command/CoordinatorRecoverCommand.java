@@ -1,8 +1,8 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.coordinator.Coordinator;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -1,8 +1,8 @@
 package io.spotline.cli.command;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -1,6 +1,6 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.protocol.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.driver.Ec2Provider;
 import io.spotline.cli.driver.Ec2Settings;
 import io.spotline.cli.driver.FleetDriver;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ConnectionOptions;
 import io.spotline.cli.option.Converters;
 import java.io.IOException;

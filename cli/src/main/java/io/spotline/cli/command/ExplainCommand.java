@@ -1,9 +1,9 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.display.ResumeFormats;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.protocol.message.JobReport;
 import java.io.IOException;
 import picocli.CommandLine.Command;

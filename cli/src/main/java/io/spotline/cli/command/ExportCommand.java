@@ -2,9 +2,9 @@ package io.spotline.cli.command;
 
 import io.spotline.cli.display.Formats;
 import io.spotline.coordinator.metadata.MetadataState;
-import io.spotline.storage.ObjectStore;
-import io.spotline.storage.OutputExporter;
-import io.spotline.storage.OutputManifest;
+import io.spotline.storage.manifest.OutputManifest;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.output.OutputExporter;
 import java.io.IOException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;

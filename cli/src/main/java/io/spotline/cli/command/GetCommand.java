@@ -2,10 +2,10 @@ package io.spotline.cli.command;
 
 import io.spotline.cli.display.Formats;
 import io.spotline.coordinator.metadata.MetadataState;
-import io.spotline.storage.ObjectStore;
-import io.spotline.storage.OutputManifest;
-import io.spotline.storage.OutputReader;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.manifest.OutputManifest;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.output.OutputReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

@@ -2,10 +2,10 @@ package io.spotline.cli.command;
 
 import io.spotline.cli.display.Formats;
 import io.spotline.cli.option.OutputOptions;
-import io.spotline.coordinator.leader.OutputService;
+import io.spotline.coordinator.publication.OutputService;
 import io.spotline.protocol.message.OutputFileList;
-import io.spotline.storage.ObjectStore;
-import io.spotline.storage.OutputManifest;
+import io.spotline.storage.manifest.OutputManifest;
+import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;

@@ -1,12 +1,12 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.client.JobSubmission;
 import io.spotline.cli.cluster.ClusterConfig;
 import io.spotline.cli.cluster.Installation;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.Converters;
 import io.spotline.cli.option.PolicyOption;
 import io.spotline.cli.option.TemporaryClusterOptions;

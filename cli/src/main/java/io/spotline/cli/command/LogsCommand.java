@@ -1,8 +1,8 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.display.Formats;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.protocol.message.JobLog;
 import io.spotline.protocol.message.JobLogEntry;
 import io.spotline.protocol.message.TaskLogEntry;

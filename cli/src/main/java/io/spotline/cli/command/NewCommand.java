@@ -1,9 +1,9 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.cluster.Installation;
-import io.spotline.storage.LocalFiles;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
+import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

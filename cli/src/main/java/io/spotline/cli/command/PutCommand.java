@@ -1,12 +1,12 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.display.Formats;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ConnectionOptions;
-import io.spotline.storage.DirectoryUploader;
-import io.spotline.storage.ObjectInfo;
-import io.spotline.storage.ObjectStore;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.output.DirectoryUploader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

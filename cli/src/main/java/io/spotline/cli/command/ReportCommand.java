@@ -1,10 +1,10 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.display.BreakdownFormats;
 import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.display.TraceEventWriter;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ExperimentFiles;
 import io.spotline.cli.option.HtmlReportOption;
 import io.spotline.cli.option.WaitOptions;

@@ -1,9 +1,9 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.display.Formats;
 import io.spotline.cli.display.Table;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ConnectionOptions;
 import io.spotline.cli.option.OutputOptions;
 import io.spotline.protocol.message.RetainedJobList;

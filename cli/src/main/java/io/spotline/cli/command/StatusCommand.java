@@ -1,8 +1,8 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.display.JobFormats;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.WaitOptions;
 import io.spotline.protocol.message.JobReport;
 import java.io.IOException;

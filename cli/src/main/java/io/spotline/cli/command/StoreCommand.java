@@ -1,8 +1,8 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.Converters;
-import io.spotline.storage.S3Config;
+import io.spotline.storage.s3.S3Config;
 import io.spotline.testbed.store.StoreConfig;
 import io.spotline.testbed.store.StoreServer;
 import java.io.IOException;

@@ -1,16 +1,16 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.client.JobSubmission;
 import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.display.ResumeFormats;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ConnectionOptions;
 import io.spotline.cli.option.OutputOptions;
 import io.spotline.cli.option.SubmissionOptions;
 import io.spotline.cli.option.WaitOptions;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.storage.ObjectStore;
+import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

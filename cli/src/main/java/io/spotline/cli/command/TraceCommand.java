@@ -1,6 +1,6 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.testbed.trace.TraceGenerator;
 import io.spotline.testbed.trace.TraceProfile;
 import java.io.IOException;

@@ -1,15 +1,14 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
-import io.spotline.cli.Main;
 import io.spotline.cli.cluster.Installation;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.coordinator.Coordinator;
 import io.spotline.coordinator.CoordinatorConfig;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.FreePorts;
 import io.spotline.protocol.security.Credentials;
-import io.spotline.storage.S3Config;
+import io.spotline.storage.s3.S3Config;
 import io.spotline.testbed.store.StoreConfig;
 import io.spotline.testbed.store.StoreServer;
 import io.spotline.worker.Worker;
@@ -211,7 +210,7 @@ final class TrainCommand implements Callable<Integer> {
         String[] allArguments =
                 Stream.concat(Stream.of(arguments), connectionArguments.stream())
                         .toArray(String[]::new);
-        int exitCode = Main.createCommandLine().execute(allArguments);
+        int exitCode = CommandLines.createCommandLine().execute(allArguments);
         if (exitCode != ExitCode.SUCCESS.getNumber()) {
             throw new CommandException(
                     ExitCode.ERROR, "'" + arguments[0] + "' exited with code " + exitCode);

@@ -2,12 +2,12 @@ package io.spotline.cli.command;
 
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.cluster.LocalCluster;
-import io.spotline.coordinator.leader.AttemptCleaner;
+import io.spotline.coordinator.publication.AttemptCleaner;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
-import io.spotline.storage.OutputLayout;
+import io.spotline.storage.manifest.OutputLayout;
+import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;

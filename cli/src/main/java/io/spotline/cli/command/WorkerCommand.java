@@ -1,11 +1,11 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.cluster.LogRotation;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.Converters;
 import io.spotline.cli.option.MemberOptions;
 import io.spotline.execution.jvm.JvmSettings;
-import io.spotline.execution.partition.Compression;
+import io.spotline.format.partition.Compression;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.worker.CloudProvider;

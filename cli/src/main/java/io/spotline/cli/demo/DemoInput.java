@@ -5,7 +5,7 @@ import io.spotline.examples.nightly.NightlyDigests;
 import io.spotline.examples.nightly.NightlyDigests.Digest;
 import io.spotline.examples.nightly.NightlyDigests.InputId;
 import io.spotline.examples.nightly.Scale;
-import io.spotline.storage.LocalFiles;
+import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

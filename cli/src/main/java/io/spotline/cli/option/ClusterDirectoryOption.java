@@ -1,11 +1,11 @@
 package io.spotline.cli.option;
 
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.cluster.LocalCluster;
-import io.spotline.storage.ObjectStore;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.storage.ObjectStores;
-import io.spotline.storage.S3Config;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.s3.S3Config;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

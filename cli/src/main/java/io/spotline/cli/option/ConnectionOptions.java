@@ -1,16 +1,16 @@
 package io.spotline.cli.option;
 
-import io.spotline.cli.CommandException;
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.security.Credentials;
-import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -9,7 +9,7 @@ import com.google.protobuf.util.JsonFormat;
 import io.spotline.cli.display.Formats;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.RevocationStatistics;
-import io.spotline.storage.LocalFiles;
+import io.spotline.storage.object.LocalFiles;
 import io.spotline.testbed.trace.Trace;
 import java.io.IOException;
 import java.nio.file.Files;

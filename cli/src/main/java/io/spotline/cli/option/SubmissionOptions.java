@@ -2,7 +2,7 @@ package io.spotline.cli.option;
 
 import io.spotline.cli.client.JobSubmission;
 import io.spotline.protocol.message.JobOptions;
-import io.spotline.storage.ObjectStore;
+import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.spotline.cli.option;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.display.ProgressDisplay;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import java.io.Console;

@@ -1,8 +1,8 @@
 package io.spotline.cli.simulate;
 
-import io.spotline.cli.ExitCode;
 import io.spotline.cli.display.Formats;
 import io.spotline.cli.display.Table;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.Converters.PositiveCount;
 import io.spotline.cli.option.ExperimentFiles;
 import io.spotline.cli.option.StoreProfileOption.Profile;

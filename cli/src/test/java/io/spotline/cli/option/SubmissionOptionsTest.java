@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
-import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

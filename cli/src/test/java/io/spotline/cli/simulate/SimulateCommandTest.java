@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonParser;
-import io.spotline.cli.ExitCode;
-import io.spotline.cli.Main;
+import io.spotline.cli.command.CommandLines;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ExperimentFiles;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.TimeBreakdown;
@@ -87,7 +87,7 @@ class SimulateCommandTest {
     }
 
     private static int runCommand(String words, String... pathOptions) {
-        return Main.createCommandLine()
+        return CommandLines.createCommandLine()
                 .execute(
                         Stream.concat(Arrays.stream(words.split(" ")), Arrays.stream(pathOptions))
                                 .toArray(String[]::new));

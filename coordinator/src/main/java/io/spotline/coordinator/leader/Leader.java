@@ -1,8 +1,22 @@
 package io.spotline.coordinator.leader;
 
+import io.spotline.coordinator.catalog.GarbageCollector;
+import io.spotline.coordinator.catalog.JobFinisher;
+import io.spotline.coordinator.catalog.RetentionService;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.coordinator.publication.JobPublisher;
+import io.spotline.coordinator.publication.OutputFinder;
+import io.spotline.coordinator.publication.PublishingTenure;
 import io.spotline.coordinator.replication.RaftMember;
+import io.spotline.coordinator.tenure.DecisionWriter;
+import io.spotline.coordinator.tenure.Futures;
+import io.spotline.coordinator.tenure.LeaderClock;
+import io.spotline.coordinator.tenure.LeaderContext;
+import io.spotline.coordinator.tenure.RecordAppender;
+import io.spotline.coordinator.tenure.SchedulerFailures;
+import io.spotline.coordinator.tenure.StoreProbe;
+import io.spotline.coordinator.tenure.TaskLogWriter;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;

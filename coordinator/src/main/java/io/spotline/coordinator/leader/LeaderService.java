@@ -1,10 +1,15 @@
 package io.spotline.coordinator.leader;
 
+import io.spotline.coordinator.catalog.RetentionService;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.coordinator.publication.OutputFinder;
+import io.spotline.coordinator.publication.OutputService;
 import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.submission.ResumptionPlanner;
+import io.spotline.coordinator.tenure.LeaderContext;
+import io.spotline.coordinator.tenure.RecordAppender;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.Releases;
@@ -29,7 +34,7 @@ import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.message.TaskLogPage;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerEvent;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

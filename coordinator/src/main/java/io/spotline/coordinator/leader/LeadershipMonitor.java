@@ -4,6 +4,8 @@ import io.spotline.coordinator.metadata.UnusableStateException;
 import io.spotline.coordinator.replication.MemberSupervisor;
 import io.spotline.coordinator.replication.NotLeaderException;
 import io.spotline.coordinator.replication.RaftMember;
+import io.spotline.coordinator.tenure.FencedException;
+import io.spotline.coordinator.tenure.LeaderContext;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;

@@ -11,8 +11,8 @@ import io.spotline.protocol.message.LogChunk;
 import io.spotline.protocol.message.LogLine;
 import io.spotline.protocol.message.TaskLogEntry;
 import io.spotline.protocol.message.TaskLogPage;
-import io.spotline.storage.ObjectInfo;
-import io.spotline.storage.ObjectStore;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -57,7 +57,7 @@ public record TaskLogQuery(
         }
     }
 
-    TaskLogPage readPage(ObjectStore store, StoreLayout layout) throws IOException {
+    public TaskLogPage readPage(ObjectStore store, StoreLayout layout) throws IOException {
         String jobUri = layout.getTaskLogsUri(jobId);
         String prefix =
                 stageIndex.isPresent()

@@ -1,5 +1,6 @@
 package io.spotline.coordinator.leader;
 
+import io.spotline.coordinator.tenure.TaskLogWriter;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.Releases;

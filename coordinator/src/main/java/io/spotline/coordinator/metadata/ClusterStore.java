@@ -1,13 +1,13 @@
 package io.spotline.coordinator.metadata;
 
 import io.spotline.protocol.message.GroupDescriptor;
-import io.spotline.storage.ListPage;
-import io.spotline.storage.ObjectInfo;
-import io.spotline.storage.ObjectStore;
-import io.spotline.storage.ObjectWriter;
-import io.spotline.storage.StorageUris;
-import io.spotline.storage.StoreUnavailableException;
-import io.spotline.storage.WriteGuard;
+import io.spotline.storage.object.ListPage;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.ObjectWriter;
+import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.StoreUnavailableException;
+import io.spotline.storage.object.WriteGuard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

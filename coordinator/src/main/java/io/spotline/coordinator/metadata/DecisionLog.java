@@ -3,7 +3,7 @@ package io.spotline.coordinator.metadata;
 import io.spotline.protocol.message.ClockOffset;
 import io.spotline.protocol.message.DecisionEntry;
 import io.spotline.protocol.message.StateImage;
-import io.spotline.storage.ObjectStore;
+import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.time.Instant;
 

@@ -8,7 +8,7 @@ import io.spotline.protocol.message.RetainedData;
 import io.spotline.protocol.message.RetainedStage;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageResult;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -2,7 +2,7 @@ package io.spotline.coordinator.metadata;
 
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.JobDefinition;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.StorageUris;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;

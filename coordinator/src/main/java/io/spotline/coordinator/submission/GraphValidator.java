@@ -1,7 +1,7 @@
 package io.spotline.coordinator.submission;
 
-import io.spotline.protocol.ConditionalStages;
-import io.spotline.protocol.PartitionCounts;
+import io.spotline.plan.ConditionalStages;
+import io.spotline.plan.PartitionCounts;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.LookupStep;
@@ -9,7 +9,7 @@ import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
-import io.spotline.storage.OutputLayout;
+import io.spotline.storage.manifest.OutputLayout;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashSet;

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.spotline.execution.JobLoader;
-import io.spotline.execution.LoadedJob;
+import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.local.LocalRunner;
-import io.spotline.execution.partition.Compression;
+import io.spotline.execution.plan.JobLoader;
+import io.spotline.format.partition.Compression;
 import io.spotline.genomics.BamFormat;
 import io.spotline.genomics.SamRecord;
 import java.io.ByteArrayOutputStream;

@@ -172,7 +172,7 @@ final class ExactShapes implements ShapeReader {
             // Its index depends on the other counters.
             fields.removeIf(field -> field.getType() != String.class);
         }
-        if (type.getName().equals("io.spotline.execution.source.RowParser")) {
+        if (type.getName().equals("io.spotline.format.source.RowParser")) {
             // Its method handles derive from its record class and the fields of its format.
             fields.removeIf(field -> field.getType() != Class.class);
         }

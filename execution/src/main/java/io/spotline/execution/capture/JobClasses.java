@@ -64,12 +64,17 @@ final class JobClasses {
         return isInJar(type) && !hasOwnPackage(type.getName());
     }
 
+    static boolean isEngineClass(String className) {
+        return className.startsWith("io.spotline.execution.")
+                || className.startsWith("io.spotline.format.");
+    }
+
     /** Returns whether the class belongs neither to the job, nor to Spotline, nor to the JDK. */
     boolean isThirdPartyClass(String className) {
         return !hasOwnPackage(className)
                 && !className.startsWith("io.spotline.api.")
                 && !className.startsWith("io.spotline.genomics.")
-                && !className.startsWith("io.spotline.execution.")
+                && !isEngineClass(className)
                 && !className.startsWith("java.")
                 && !className.startsWith("[")
                 && ClassLoader.getPlatformClassLoader()

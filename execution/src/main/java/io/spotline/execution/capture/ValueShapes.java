@@ -258,7 +258,7 @@ final class ValueShapes implements ShapeReader {
                         && !Collection.class.isAssignableFrom(type)
                         && !Map.class.isAssignableFrom(type))
                 || WeakHashMap.class.isAssignableFrom(type)
-                || (!classes.isInJar(type) && type.getName().startsWith("io.spotline.execution."));
+                || (!classes.isInJar(type) && JobClasses.isEngineClass(type.getName()));
     }
 
     static boolean isGraph(Class<?> type) {

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.spotline.execution.task.AdjustableRange;
 import io.spotline.execution.task.AdjustableRange.Progress;
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.AttemptSplit;
 import io.spotline.protocol.message.DivisionKind;

@@ -1,8 +1,8 @@
 package io.spotline.execution.division;
 
-import io.spotline.execution.codec.HeapSizes;
-import io.spotline.execution.codec.RepeatedValues;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.format.codec.HeapSizes;
+import io.spotline.format.codec.RepeatedValues;
 
 /**
  * Decides which records of a task cross the cut as copies. Copies of a value that many records

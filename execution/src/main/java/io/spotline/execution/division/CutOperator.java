@@ -1,10 +1,10 @@
 package io.spotline.execution.division;
 
-import io.spotline.execution.RangeEnvironment;
-import io.spotline.execution.codec.DeepCopiers;
 import io.spotline.execution.operator.Operator;
+import io.spotline.execution.task.RangeEnvironment;
 import io.spotline.execution.task.TaskContext;
-import io.spotline.protocol.Positions;
+import io.spotline.format.codec.DeepCopiers;
+import io.spotline.plan.Positions;
 import java.util.function.UnaryOperator;
 
 /**

@@ -1,10 +1,10 @@
 package io.spotline.execution.division;
 
-import io.spotline.execution.partition.PartitionWriter;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.TaskContext;
-import io.spotline.protocol.Positions;
+import io.spotline.format.partition.PartitionWriter;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PositionRange;

@@ -1,10 +1,10 @@
 package io.spotline.execution.division;
 
-import io.spotline.execution.codec.Codecs;
-import io.spotline.execution.codec.Encoder;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.format.codec.Codecs;
+import io.spotline.format.codec.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /** Passes on the records whose ordinals are in the attempt's range. */

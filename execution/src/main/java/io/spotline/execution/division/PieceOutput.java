@@ -1,12 +1,12 @@
 package io.spotline.execution.division;
 
-import io.spotline.execution.RangeEnvironment;
-import io.spotline.execution.codec.ByteWriter;
-import io.spotline.execution.codec.Codec;
 import io.spotline.execution.operator.Operator;
-import io.spotline.execution.partition.PartitionWriter;
+import io.spotline.execution.task.RangeEnvironment;
 import io.spotline.execution.task.TaskContext;
-import io.spotline.protocol.Positions;
+import io.spotline.format.codec.ByteWriter;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.partition.PartitionWriter;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.PartitionInfo;
 import java.io.IOException;
 

@@ -1,9 +1,9 @@
 package io.spotline.execution.division;
 
-import io.spotline.execution.RangeEnvironment;
 import io.spotline.execution.operator.BucketOutput;
+import io.spotline.execution.task.RangeEnvironment;
 import io.spotline.execution.task.TaskContext;
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PositionRange;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.spotline.execution.external;
 
-import static io.spotline.storage.NativeFunctions.callFunction;
+import static io.spotline.storage.output.NativeFunctions.callFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;

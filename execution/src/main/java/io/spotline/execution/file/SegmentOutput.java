@@ -1,12 +1,12 @@
 package io.spotline.execution.file;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.spotline.execution.OutputStore;
 import io.spotline.execution.operator.Operator;
+import io.spotline.execution.task.OutputStore;
 import io.spotline.execution.task.TaskContext;
-import io.spotline.storage.Crc32c;
-import io.spotline.storage.FileLists;
-import io.spotline.storage.ObjectWriter;
+import io.spotline.storage.manifest.FileLists;
+import io.spotline.storage.object.Crc32c;
+import io.spotline.storage.object.ObjectWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;

@@ -1,11 +1,11 @@
 package io.spotline.execution.local;
 
-import io.spotline.execution.OutputStore;
-import io.spotline.execution.TaskEnvironment;
-import io.spotline.execution.partition.Compression;
-import io.spotline.execution.source.InputSplits;
+import io.spotline.execution.task.OutputStore;
+import io.spotline.execution.task.TaskEnvironment;
+import io.spotline.format.partition.Compression;
+import io.spotline.format.source.InputSplits;
 import io.spotline.protocol.message.InputSplit;
-import io.spotline.storage.ObjectStore;
+import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;

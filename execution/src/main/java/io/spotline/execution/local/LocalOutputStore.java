@@ -1,10 +1,10 @@
 package io.spotline.execution.local;
 
-import io.spotline.execution.OutputStore;
-import io.spotline.storage.FileLists;
-import io.spotline.storage.LocalFiles;
-import io.spotline.storage.ObjectStore;
-import io.spotline.storage.StorageUris;
+import io.spotline.execution.task.OutputStore;
+import io.spotline.storage.manifest.FileLists;
+import io.spotline.storage.object.LocalFiles;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.spotline.execution.local;
 
-import io.spotline.execution.partition.PartitionFile;
-import io.spotline.protocol.StageLayouts.InputShape;
+import io.spotline.format.partition.PartitionFile;
+import io.spotline.plan.StageLayouts.InputShape;
 import io.spotline.protocol.message.InputRange;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -5,7 +5,7 @@ import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
 import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
-import io.spotline.execution.source.SourceReader;
+import io.spotline.format.source.SourceReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

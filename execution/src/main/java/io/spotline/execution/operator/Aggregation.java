@@ -3,11 +3,11 @@ package io.spotline.execution.operator;
 import static io.spotline.execution.operator.Operator.requireRecord;
 
 import io.spotline.api.Emitter;
-import io.spotline.execution.codec.ByteReader;
-import io.spotline.execution.codec.ByteWriter;
-import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Codecs;
-import io.spotline.execution.codec.Copiers;
+import io.spotline.format.codec.ByteReader;
+import io.spotline.format.codec.ByteWriter;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.Codecs;
+import io.spotline.format.codec.Copiers;
 import java.util.Comparator;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;

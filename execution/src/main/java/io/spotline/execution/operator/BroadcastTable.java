@@ -1,13 +1,13 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Codecs;
-import io.spotline.execution.codec.HeapSizes;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.shuffle.EntrySorter;
 import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.Codecs;
+import io.spotline.format.codec.HeapSizes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;

@@ -1,9 +1,9 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.partition.PartitionWriter;
 import io.spotline.execution.shuffle.BucketBuffer;
 import io.spotline.execution.task.SegmentReader;
-import io.spotline.protocol.Positions;
+import io.spotline.format.partition.PartitionWriter;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PositionRange;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package io.spotline.execution.operator;
 
 import io.spotline.api.Emitter;
-import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Copiers;
-import io.spotline.execution.codec.HeapSizes;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.KeyTable;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.Copiers;
+import io.spotline.format.codec.HeapSizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;

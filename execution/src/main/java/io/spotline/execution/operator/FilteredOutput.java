@@ -1,8 +1,8 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.shuffle.EntryBuilder;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.Codecs;
 
 /**
  * The shuffle of the left records that pass a {@link JoinFilter}. Every record is probed, so the

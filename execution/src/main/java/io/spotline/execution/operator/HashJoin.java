@@ -1,13 +1,13 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.shuffle.EntryList;
 import io.spotline.execution.shuffle.EntryTable;
 import io.spotline.execution.shuffle.GroupReader;
 import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.SegmentReader;
-import io.spotline.protocol.Positions;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.Codecs;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.InputRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

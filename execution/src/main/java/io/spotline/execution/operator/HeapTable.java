@@ -1,11 +1,11 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.Codec;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.EntryCursor;
 import io.spotline.execution.shuffle.EntryGroup;
 import io.spotline.execution.shuffle.EntrySorter;
 import io.spotline.execution.shuffle.KeyTable;
+import io.spotline.format.codec.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

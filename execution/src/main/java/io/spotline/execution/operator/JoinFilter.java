@@ -1,10 +1,10 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.shuffle.KeyTable;
 import io.spotline.execution.task.SegmentReader;
+import io.spotline.format.codec.Codecs;
 import io.spotline.protocol.message.InputRange;
 import java.util.ArrayList;
 import java.util.Arrays;

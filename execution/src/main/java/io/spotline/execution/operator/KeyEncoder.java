@@ -1,9 +1,9 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.Codecs;
-import io.spotline.execution.codec.Encoder;
-import io.spotline.execution.codec.OrderEncoders;
 import io.spotline.execution.shuffle.EntryBuilder;
+import io.spotline.format.codec.Codecs;
+import io.spotline.format.codec.Encoder;
+import io.spotline.format.codec.OrderEncoders;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;

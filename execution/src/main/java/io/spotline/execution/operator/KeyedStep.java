@@ -2,7 +2,7 @@ package io.spotline.execution.operator;
 
 import io.spotline.execution.shuffle.EntryGroup;
 import io.spotline.execution.task.PositionGate;
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import org.jspecify.annotations.Nullable;
 
 /** A keyed operator in one task. It advances its inputs together, to each key of either. */

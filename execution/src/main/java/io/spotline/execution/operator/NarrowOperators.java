@@ -2,7 +2,7 @@ package io.spotline.execution.operator;
 
 import io.spotline.api.FlatMapFunction;
 import io.spotline.api.PartitionProcessor;
-import io.spotline.execution.codec.Copiers;
+import io.spotline.format.codec.Copiers;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Function;

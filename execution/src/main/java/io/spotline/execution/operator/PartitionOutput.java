@@ -1,9 +1,9 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.ByteWriter;
-import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Codecs;
-import io.spotline.execution.partition.PartitionWriter;
+import io.spotline.format.codec.ByteWriter;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.Codecs;
+import io.spotline.format.partition.PartitionWriter;
 import java.io.IOException;
 import java.util.List;
 

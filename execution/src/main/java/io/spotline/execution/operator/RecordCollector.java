@@ -1,6 +1,6 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.Codec;
+import io.spotline.format.codec.Codec;
 import java.util.function.Consumer;
 
 /** Passes the plain records of a step's side input to a consumer. */

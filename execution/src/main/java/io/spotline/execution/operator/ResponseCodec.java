@@ -1,11 +1,11 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.ByteReader;
-import io.spotline.execution.codec.ByteWriter;
-import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.format.codec.ByteReader;
+import io.spotline.format.codec.ByteWriter;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.Codecs;
 
 /**
  * Encodes the responses of a partitioned lookup: rows of the table, and an {@link AbsentKey} for

@@ -1,9 +1,9 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.ByteReader;
-import io.spotline.execution.codec.ByteWriter;
-import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Codecs;
+import io.spotline.format.codec.ByteReader;
+import io.spotline.format.codec.ByteWriter;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.Codecs;
 import java.util.List;
 import java.util.function.UnaryOperator;
 

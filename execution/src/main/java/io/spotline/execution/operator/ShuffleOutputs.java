@@ -1,10 +1,10 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.ByteWriter;
-import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.RangeBoundaries;
+import io.spotline.format.codec.ByteWriter;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.Codecs;
 import io.spotline.protocol.message.StageLayout;
 import java.util.SplittableRandom;
 

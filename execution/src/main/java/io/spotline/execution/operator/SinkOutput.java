@@ -1,8 +1,8 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.sink.PartWriter;
 import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.format.sink.PartWriter;
 import java.io.IOException;
 
 /** The output of a SINK stage. */

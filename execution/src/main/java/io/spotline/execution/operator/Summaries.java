@@ -1,11 +1,11 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.ByteWriter;
-import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Codecs;
-import io.spotline.execution.codec.OrderEncoders;
 import io.spotline.execution.task.TaskContext;
-import io.spotline.protocol.PartitionCounts;
+import io.spotline.format.codec.ByteWriter;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.Codecs;
+import io.spotline.format.codec.OrderEncoders;
+import io.spotline.plan.PartitionCounts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

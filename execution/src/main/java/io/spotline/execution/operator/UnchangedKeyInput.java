@@ -1,11 +1,11 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.EntryGroup;
 import io.spotline.execution.shuffle.EntrySorter;
 import io.spotline.execution.shuffle.GroupSource;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.Codecs;
 import java.util.function.Function;
 
 /**

@@ -1,17 +1,17 @@
 package io.spotline.execution.pipe;
 
 import io.spotline.api.MalformedRecordException;
-import io.spotline.execution.TaskEnvironment;
-import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.operator.StageReaders;
-import io.spotline.execution.source.InputSplits;
-import io.spotline.execution.source.InputVerifier;
-import io.spotline.execution.source.SourceReader;
 import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.execution.task.TaskEnvironment;
+import io.spotline.format.codec.Codecs;
+import io.spotline.format.source.InputSplits;
+import io.spotline.format.source.InputVerifier;
+import io.spotline.format.source.SourceReader;
 import io.spotline.protocol.message.InputSplit;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -1,7 +1,8 @@
 package io.spotline.execution.plan;
 
+import io.spotline.format.source.PinnedInputs;
 import io.spotline.protocol.message.JobStart;
-import io.spotline.storage.ObjectStore;
+import io.spotline.storage.object.ObjectStore;
 import java.util.Map;
 
 /** Where {@code Job.define} runs, which decides what it reads and what is checked afterwards. */

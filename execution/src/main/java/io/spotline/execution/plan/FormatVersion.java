@@ -2,7 +2,7 @@ package io.spotline.execution.plan;
 
 import io.spotline.api.InputFormat;
 import io.spotline.api.TsvOptions;
-import io.spotline.execution.source.LegacyInputFormat;
+import io.spotline.format.source.LegacyInputFormat;
 import io.spotline.protocol.message.JobStart;
 
 /**

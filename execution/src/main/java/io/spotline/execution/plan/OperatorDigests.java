@@ -2,9 +2,9 @@ package io.spotline.execution.plan;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.spotline.execution.codec.ByteWriter;
-import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.operator.Operator;
+import io.spotline.format.codec.ByteWriter;
+import io.spotline.format.codec.Codecs;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Stage;
 import java.util.ArrayDeque;

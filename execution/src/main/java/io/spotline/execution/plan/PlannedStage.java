@@ -1,6 +1,5 @@
 package io.spotline.execution.plan;
 
-import io.spotline.execution.RangeEnvironment;
 import io.spotline.execution.division.CutOperator;
 import io.spotline.execution.division.OrdinalGate;
 import io.spotline.execution.division.PieceCodec;
@@ -15,9 +14,10 @@ import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.operator.StageReaders;
 import io.spotline.execution.plan.DivisionPlan.Gate;
 import io.spotline.execution.task.PositionGate;
+import io.spotline.execution.task.RangeEnvironment;
 import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskContext;
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.Stage;
 import java.util.ArrayDeque;
 import java.util.Deque;

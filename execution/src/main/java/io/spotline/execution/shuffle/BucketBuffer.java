@@ -1,13 +1,13 @@
 package io.spotline.execution.shuffle;
 
-import io.spotline.execution.codec.ByteWriter;
-import io.spotline.execution.codec.Bytes;
-import io.spotline.execution.codec.Encoder;
-import io.spotline.execution.partition.PartitionWriter;
 import io.spotline.execution.task.BufferPool;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.SpillFile;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.format.codec.ByteWriter;
+import io.spotline.format.codec.Bytes;
+import io.spotline.format.codec.Encoder;
+import io.spotline.format.partition.PartitionWriter;
 import io.spotline.protocol.message.PartitionInfo;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.spotline.execution.shuffle;
 
-import io.spotline.execution.codec.Bytes;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.format.codec.Bytes;
 
 /**
  * Sorts entries in memory without moving them.

@@ -1,8 +1,8 @@
 package io.spotline.execution.shuffle;
 
-import io.spotline.execution.codec.ByteWriter;
-import io.spotline.execution.codec.Bytes;
-import io.spotline.execution.codec.Encoder;
+import io.spotline.format.codec.ByteWriter;
+import io.spotline.format.codec.Bytes;
+import io.spotline.format.codec.Encoder;
 import java.util.Arrays;
 
 /**

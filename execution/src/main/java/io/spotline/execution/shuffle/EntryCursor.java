@@ -1,8 +1,8 @@
 package io.spotline.execution.shuffle;
 
-import io.spotline.execution.codec.ByteReader;
-import io.spotline.execution.codec.Codec;
 import io.spotline.execution.task.SegmentReader;
+import io.spotline.format.codec.ByteReader;
+import io.spotline.format.codec.Codec;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over the entries of a group. Several cursors can read one group independently. */

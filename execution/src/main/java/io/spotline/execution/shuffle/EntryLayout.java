@@ -2,7 +2,7 @@ package io.spotline.execution.shuffle;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.spotline.execution.codec.Bytes;
+import io.spotline.format.codec.Bytes;
 import java.util.Arrays;
 
 /**

@@ -1,11 +1,11 @@
 package io.spotline.execution.shuffle;
 
-import io.spotline.execution.codec.ByteReader;
-import io.spotline.execution.codec.Bytes;
-import io.spotline.execution.codec.Codec;
 import io.spotline.execution.task.BufferPool;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.format.codec.ByteReader;
+import io.spotline.format.codec.Bytes;
+import io.spotline.format.codec.Codec;
 import java.util.Arrays;
 
 /** Entries in one array, in the order of their addition, with the offset and prefix of each. */

@@ -1,8 +1,8 @@
 package io.spotline.execution.shuffle;
 
-import io.spotline.execution.codec.Codec;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.format.codec.Codec;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.spotline.execution.shuffle;
 
-import io.spotline.execution.codec.Bytes;
+import io.spotline.format.codec.Bytes;
 import java.util.Arrays;
 import java.util.List;
 

@@ -2,8 +2,8 @@ package io.spotline.execution.task;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.spotline.execution.codec.ByteWriter;
-import io.spotline.execution.codec.Encoder;
+import io.spotline.format.codec.ByteWriter;
+import io.spotline.format.codec.Encoder;
 import io.spotline.protocol.message.InputDigests;
 import java.security.SecureRandom;
 

@@ -1,6 +1,6 @@
 package io.spotline.execution.task;
 
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.TaskSpec;
 import java.lang.invoke.MethodHandles;

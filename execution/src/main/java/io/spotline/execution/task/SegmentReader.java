@@ -1,9 +1,9 @@
 package io.spotline.execution.task;
 
 import io.spotline.execution.CorruptInputException;
-import io.spotline.execution.codec.Bytes;
-import io.spotline.execution.partition.BlockReader;
-import io.spotline.execution.partition.CorruptPartitionException;
+import io.spotline.format.codec.Bytes;
+import io.spotline.format.partition.BlockReader;
+import io.spotline.format.partition.CorruptPartitionException;
 import java.lang.foreign.MemorySegment;
 
 /** A {@link BlockReader} that polls for cancellation and aborts the task on a corrupt block. */

@@ -1,7 +1,8 @@
 package io.spotline.execution.task;
 
 import io.spotline.api.Counter;
-import io.spotline.protocol.ConditionalStages;
+import io.spotline.format.sink.TsvValueTracker;
+import io.spotline.plan.ConditionalStages;
 import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.FailureKind;

@@ -3,8 +3,8 @@ package io.spotline.execution.task;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.spotline.execution.partition.BlockWriter;
-import io.spotline.execution.partition.Compression;
+import io.spotline.format.partition.BlockWriter;
+import io.spotline.format.partition.Compression;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;

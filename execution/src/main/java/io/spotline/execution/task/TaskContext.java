@@ -1,14 +1,12 @@
 package io.spotline.execution.task;
 
 import io.spotline.api.MalformedRecordException;
-import io.spotline.execution.RangeEnvironment;
 import io.spotline.execution.Secrets;
-import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
-import io.spotline.execution.codec.UnsupportedDataException;
-import io.spotline.execution.partition.BucketReport;
-import io.spotline.execution.partition.PartitionWriter;
-import io.spotline.protocol.Positions;
+import io.spotline.format.codec.UnsupportedDataException;
+import io.spotline.format.partition.BucketReport;
+import io.spotline.format.partition.PartitionWriter;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.JobJars;
-import io.spotline.execution.JobLoader;
+import io.spotline.execution.plan.JobLoader;
 import io.spotline.protocol.message.JobStart;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;

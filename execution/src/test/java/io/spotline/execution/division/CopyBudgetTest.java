@@ -2,7 +2,7 @@ package io.spotline.execution.division;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.execution.codec.DeepCopiers;
+import io.spotline.format.codec.DeepCopiers;
 import java.time.DayOfWeek;
 import java.util.List;
 import java.util.function.IntFunction;

@@ -13,7 +13,7 @@ import io.spotline.api.OutputOptions.Compression;
 import io.spotline.execution.TestJobs;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.protocol.message.PartitionInfo;
-import io.spotline.storage.KeyNames;
+import io.spotline.storage.object.KeyNames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

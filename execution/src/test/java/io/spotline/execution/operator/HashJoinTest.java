@@ -11,10 +11,10 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.spotline.api.Job;
 import io.spotline.api.KeyedDataset;
-import io.spotline.execution.JobLoader;
-import io.spotline.execution.LoadedJob;
 import io.spotline.execution.RandomRunsJob;
 import io.spotline.execution.TestJobs.Result;
+import io.spotline.execution.loader.LoadedJob;
+import io.spotline.execution.plan.JobLoader;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;

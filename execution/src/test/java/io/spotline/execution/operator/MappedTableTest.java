@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
-import io.spotline.execution.codec.Codec;
-import io.spotline.execution.codec.Codecs;
 import io.spotline.execution.shuffle.EntrySorter;
 import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.TaskAbortException;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.execution.task.TaskEnvironment;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.Codecs;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.Stage;

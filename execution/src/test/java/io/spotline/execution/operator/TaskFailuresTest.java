@@ -9,13 +9,13 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.spotline.api.Job;
 import io.spotline.execution.CorruptInputException;
-import io.spotline.execution.JobLoader;
-import io.spotline.execution.LoadedJob;
-import io.spotline.execution.TaskEnvironment;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
-import io.spotline.execution.codec.ByteWriter;
-import io.spotline.execution.partition.PartitionFile;
+import io.spotline.execution.loader.LoadedJob;
+import io.spotline.execution.plan.JobLoader;
+import io.spotline.execution.task.TaskEnvironment;
+import io.spotline.format.codec.ByteWriter;
+import io.spotline.format.partition.PartitionFile;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PartitionKey;

@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.execution.JobJars;
-import io.spotline.execution.JobLoader;
-import io.spotline.execution.LoadedJob;
 import io.spotline.execution.RandomlyDividedJob;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
+import io.spotline.execution.loader.LoadedJob;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.JobStart;
 import java.nio.file.Path;

@@ -3,10 +3,9 @@ package io.spotline.execution.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.execution.JobJars;
-import io.spotline.execution.JobLoader;
-import io.spotline.execution.LoadedJob;
 import io.spotline.execution.TestJobs;
 import io.spotline.execution.external.ExternalValues;
+import io.spotline.execution.loader.LoadedJob;
 import io.spotline.protocol.ProgramVersions;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,8 +2,7 @@ package io.spotline.execution.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.execution.JobLoader;
-import io.spotline.execution.LoadedJob;
+import io.spotline.execution.loader.LoadedJob;
 import io.spotline.protocol.message.StageIdentity;
 import java.nio.file.Path;
 import java.util.List;

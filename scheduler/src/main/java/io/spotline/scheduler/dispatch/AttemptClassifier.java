@@ -3,11 +3,11 @@ package io.spotline.scheduler.dispatch;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.estimate.DivisionCost;
 import io.spotline.scheduler.lineage.Attempts;
-import io.spotline.scheduler.state.Attempt;
-import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.StageResults;
-import io.spotline.scheduler.state.StageRun;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.Attempt;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.StageResults;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.WorkerState;
 
 /**
  * Decides which attempts are slow or hanging. {@link AttemptSplitter}, {@link Speculator} and
@@ -73,7 +73,7 @@ public final class AttemptClassifier {
     }
 
     /** Returns whether a split is expected to relieve {@code attempt}, which has reported. */
-    boolean isWorthDividing(Attempt attempt) {
+    public boolean isWorthDividing(Attempt attempt) {
         return attempt.forecast.divisibleCount > 0
                 && DivisionCost.estimateCost(attempt.task, copyCosts.estimateCost()).movedSeconds()
                         < MAX_MOVED_FRACTION * attempt.task.estimateMicros() / 1e6;

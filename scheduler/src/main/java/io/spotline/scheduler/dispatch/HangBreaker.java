@@ -1,11 +1,11 @@
 package io.spotline.scheduler.dispatch;
 
 import io.spotline.scheduler.lineage.Attempts;
-import io.spotline.scheduler.state.Attempt;
-import io.spotline.scheduler.state.JobRun;
-import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.StageRun;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.Attempt;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

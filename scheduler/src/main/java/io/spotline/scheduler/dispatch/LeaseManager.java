@@ -1,13 +1,14 @@
 package io.spotline.scheduler.dispatch;
 
+import io.spotline.scheduler.failure.FailureHandler;
 import io.spotline.scheduler.lineage.Attempts;
-import io.spotline.scheduler.state.Attempt;
-import io.spotline.scheduler.state.Division;
-import io.spotline.scheduler.state.Fleet;
-import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.StageRun;
-import io.spotline.scheduler.state.Task;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.Attempt;
+import io.spotline.scheduler.model.Division;
+import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.Task;
+import io.spotline.scheduler.model.WorkerState;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,7 @@ public final class LeaseManager {
     }
 
     /** Returns whether {@code worker} is eligible for all tasks of {@code stage} but retries. */
-    boolean acceptsStage(WorkerState worker, StageRun stage) {
+    public boolean acceptsStage(WorkerState worker, StageRun stage) {
         for (StageRun other : reservingStages) {
             if (other.job.getPriority() > stage.job.getPriority() && suitsStage(worker, other)) {
                 return false;
@@ -95,7 +96,7 @@ public final class LeaseManager {
     }
 
     /** Leases {@code gap} of {@code task}. Returns false if {@code worker} is not eligible. */
-    boolean tryLease(Task task, WorkerState worker, Division.Gap gap) {
+    public boolean tryLease(Task task, WorkerState worker, Division.Gap gap) {
         return leaseIfEligible(task, worker, gap, null);
     }
 

@@ -1,15 +1,15 @@
 package io.spotline.scheduler.dispatch;
 
-import io.spotline.scheduler.state.Attempt;
-import io.spotline.scheduler.state.Resources;
-import io.spotline.scheduler.state.StageRun;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.Attempt;
+import io.spotline.scheduler.model.Resources;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** Predicts when each slot of some workers will have finished the attempts that it has now. */
-final class SlotForecast {
+public final class SlotForecast {
     /** Stands for the time of a task of which nothing is known. */
     private static final long UNKNOWN_MICROS = 1_000_000;
 
@@ -17,7 +17,7 @@ final class SlotForecast {
     private static final double OVERRUN_FRACTION = 0.25;
 
     /** A slot of {@code worker} that is free after {@code busyMicros}. */
-    record Slot(WorkerState worker, long busyMicros) {}
+    public record Slot(WorkerState worker, long busyMicros) {}
 
     private SlotForecast() {}
 
@@ -27,7 +27,8 @@ final class SlotForecast {
      * <p>For a heavy {@code demand}, a slot is the room for one such attempt. Ordinary attempts do
      * not occupy it, because a worker starts no further ones while a heavy attempt waits for them.
      */
-    static List<Slot> listSlots(Iterable<WorkerState> workers, Resources demand, long nowMicros) {
+    public static List<Slot> listSlots(
+            Iterable<WorkerState> workers, Resources demand, long nowMicros) {
         List<Slot> slots = new ArrayList<>();
         List<Attempt> queuedAttempts = new ArrayList<>();
         for (WorkerState worker : workers) {
@@ -93,7 +94,7 @@ final class SlotForecast {
     }
 
     /** Returns at least 1, which tells a busy slot from a free one. */
-    static long estimateRemainingMicros(Attempt attempt, long nowMicros) {
+    public static long estimateRemainingMicros(Attempt attempt, long nowMicros) {
         if (attempt.isAwaitingPieces) {
             return 1 + nowMicros - attempt.progressMicros;
         }

@@ -1,13 +1,13 @@
 package io.spotline.scheduler.dispatch;
 
 import io.spotline.scheduler.estimate.CopyCostEstimator;
-import io.spotline.scheduler.policy.CheckpointPolicy;
-import io.spotline.scheduler.state.Fleet;
-import io.spotline.scheduler.state.JobRun;
-import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.StageRun;
-import io.spotline.scheduler.state.Task;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.Task;
+import io.spotline.scheduler.model.WorkerState;
+import io.spotline.scheduler.protection.CheckpointPolicy;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -260,7 +260,7 @@ public final class TaskDispatcher {
                 : stage.tasksByRank.get(rank);
     }
 
-    static int getCapacity(WorkerState worker, boolean allowsQueueing) {
+    public static int getCapacity(WorkerState worker, boolean allowsQueueing) {
         return worker.slotCount + (allowsQueueing ? Math.ceilDiv(worker.slotCount, 2) : 0);
     }
 

@@ -1,7 +1,7 @@
 package io.spotline.scheduler.estimate;
 
 import io.spotline.protocol.message.NetworkUsage;
-import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.model.Fleet;
 
 /** Estimates what a peer copy costs and how fast copies arrive, from the fleet's own traffic. */
 public final class CopyCostEstimator {

@@ -1,9 +1,9 @@
 package io.spotline.scheduler.estimate;
 
 import io.spotline.protocol.message.DivisionKind;
-import io.spotline.scheduler.state.StageGrid;
-import io.spotline.scheduler.state.StageRun;
-import io.spotline.scheduler.state.Task;
+import io.spotline.scheduler.model.StageGrid;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.Task;
 
 /**
  * What it costs to move a part of one task to another worker.

@@ -2,11 +2,11 @@ package io.spotline.scheduler.estimate;
 
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.StageReport;
-import io.spotline.scheduler.state.Attempt;
-import io.spotline.scheduler.state.Division;
-import io.spotline.scheduler.state.JobRun;
-import io.spotline.scheduler.state.StageRun;
-import io.spotline.scheduler.state.Task;
+import io.spotline.scheduler.model.Attempt;
+import io.spotline.scheduler.model.Division;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.Task;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -5,8 +5,8 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.RunBoundaries;
 import io.spotline.protocol.message.StageInput;
-import io.spotline.scheduler.state.JobRun;
-import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.StageRun;
 import java.util.EnumMap;
 import java.util.Map;
 

@@ -1,7 +1,7 @@
 package io.spotline.scheduler.estimate;
 
-import io.spotline.scheduler.state.JobRun;
-import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.StageRun;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,8 +1,8 @@
 package io.spotline.scheduler.health;
 
 import io.spotline.protocol.message.PeerUnreachable;
-import io.spotline.scheduler.state.WorkerHealth;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.WorkerHealth;
+import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -2,7 +2,7 @@ package io.spotline.scheduler.health;
 
 import io.spotline.scheduler.health.LinkFailures.Link;
 import io.spotline.scheduler.health.LinkFailures.Period;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.WorkerState;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

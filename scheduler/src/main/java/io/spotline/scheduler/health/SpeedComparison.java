@@ -1,9 +1,9 @@
 package io.spotline.scheduler.health;
 
 import io.spotline.protocol.message.CpuSpeed;
-import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.WorkerHealth;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.WorkerHealth;
+import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

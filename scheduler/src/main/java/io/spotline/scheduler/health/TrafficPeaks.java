@@ -1,7 +1,7 @@
 package io.spotline.scheduler.health;
 
 import io.spotline.protocol.message.NetworkUsage;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.WorkerState;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

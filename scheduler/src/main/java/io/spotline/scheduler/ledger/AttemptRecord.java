@@ -3,7 +3,7 @@ package io.spotline.scheduler.ledger;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.AttemptReport;
 import io.spotline.protocol.message.SlowFetch;
-import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.model.Attempt;
 import java.util.Locale;
 
 /** The phases of one attempt. It refers to no scheduler state, so it can outlive its job. */

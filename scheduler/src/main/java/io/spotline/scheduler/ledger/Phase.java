@@ -1,6 +1,6 @@
 package io.spotline.scheduler.ledger;
 
-import io.spotline.scheduler.state.Attempt;
+import io.spotline.scheduler.model.Attempt;
 
 /** What an attempt is doing, as far as the leader knows. */
 enum Phase {

@@ -6,7 +6,7 @@ import io.spotline.protocol.message.TimeBreakdown;
 import io.spotline.scheduler.ledger.AttemptRecord.Kind;
 import io.spotline.scheduler.ledger.AttemptRecord.Outcome;
 import io.spotline.scheduler.ledger.SlotTimes.Cause;
-import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.model.StageRun;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;

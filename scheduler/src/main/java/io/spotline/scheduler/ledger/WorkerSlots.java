@@ -2,7 +2,7 @@ package io.spotline.scheduler.ledger;
 
 import io.spotline.protocol.Identifiers;
 import io.spotline.scheduler.ledger.SlotMeter.Usage;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.WorkerState;
 
 /** Assigns each slot of one worker to the most advanced of the worker's attempts. */
 final class WorkerSlots {

@@ -1,9 +1,9 @@
 package io.spotline.scheduler.lineage;
 
-import io.spotline.scheduler.state.CheckpointState;
-import io.spotline.scheduler.state.Partition;
-import io.spotline.scheduler.state.StageRun;
-import io.spotline.scheduler.state.Task;
+import io.spotline.scheduler.model.CheckpointState;
+import io.spotline.scheduler.model.Partition;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.Task;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;

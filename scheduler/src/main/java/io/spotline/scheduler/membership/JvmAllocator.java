@@ -2,11 +2,11 @@ package io.spotline.scheduler.membership;
 
 import io.spotline.protocol.message.JvmRequest;
 import io.spotline.protocol.message.Registration;
-import io.spotline.scheduler.state.Fleet;
-import io.spotline.scheduler.state.JobRun;
-import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.StageRun;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,12 +1,12 @@
 package io.spotline.scheduler.progress;
 
+import io.spotline.plan.StageLayouts;
 import io.spotline.protocol.DefinitionSet;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.SideOutputs;
-import io.spotline.protocol.StageLayouts;
 import io.spotline.protocol.message.CommitDecided;
 import io.spotline.protocol.message.CommittedOutput;
 import io.spotline.protocol.message.Failure;
@@ -19,14 +19,14 @@ import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.StageResolved;
 import io.spotline.protocol.message.TsvColumns;
+import io.spotline.scheduler.accounting.JobReports;
 import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.lineage.Lineage;
-import io.spotline.scheduler.report.JobReports;
-import io.spotline.scheduler.state.JobRun;
-import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.Partition;
-import io.spotline.scheduler.state.Piece;
-import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.Partition;
+import io.spotline.scheduler.model.Piece;
+import io.spotline.scheduler.model.StageRun;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -166,7 +166,7 @@ public final class JobProgress {
      * Fails the job, because {@code evidence} shows that a reused stage would now give another
      * result.
      */
-    void failStaleReuse(StageRun stage, String evidence) {
+    public void failStaleReuse(StageRun stage, String evidence) {
         String sourceId =
                 Identifiers.formatId(stage.job.submission.getResumption().getSourceJobId());
         String releaseName = stage.job.submission.getGraph().getCapturedState().getReleaseName();
@@ -265,7 +265,7 @@ public final class JobProgress {
         job.setEnding(true);
     }
 
-    static PartitionInfo describeResult(StageCompleted record, Partition partition) {
+    public static PartitionInfo describeResult(StageCompleted record, Partition partition) {
         return PartitionInfo.newBuilder()
                 .setDigest(record.getDigests(partition.index))
                 .setRecordCount(record.getRecordCounts(partition.index))

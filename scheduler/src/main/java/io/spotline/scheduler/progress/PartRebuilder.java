@@ -2,9 +2,9 @@ package io.spotline.scheduler.progress;
 
 import io.spotline.protocol.RetainedResults;
 import io.spotline.scheduler.lineage.Lineage;
-import io.spotline.scheduler.state.JobRun;
-import io.spotline.scheduler.state.Partition;
-import io.spotline.scheduler.state.StageRun;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.Partition;
+import io.spotline.scheduler.model.StageRun;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -4,16 +4,16 @@ import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Stage;
+import io.spotline.scheduler.grid.ShardCatalog;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.lineage.LocationPublisher;
-import io.spotline.scheduler.state.ImmutableLists;
-import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.Partition;
-import io.spotline.scheduler.state.Piece;
-import io.spotline.scheduler.state.StageRun;
-import io.spotline.scheduler.state.WorkerState;
-import io.spotline.scheduler.stripe.ShardCatalog;
+import io.spotline.scheduler.model.ImmutableLists;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.Partition;
+import io.spotline.scheduler.model.Piece;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.WorkerState;
 import io.spotline.scheduler.transfer.Replicator;
 import io.spotline.scheduler.transfer.StoreCopier;
 import java.util.List;
@@ -76,7 +76,7 @@ public final class PartitionCatalog {
     }
 
     /** Accepts a copy whose digest the caller has checked. {@code partition} is not of a sink. */
-    void acceptCopy(Partition partition, WorkerState worker) {
+    public void acceptCopy(Partition partition, WorkerState worker) {
         addHolder(partition, worker);
         cancelRedundantAttempts(partition);
     }
@@ -137,7 +137,7 @@ public final class PartitionCatalog {
         }
     }
 
-    void deleteCopy(Partition partition, WorkerState worker) {
+    public void deleteCopy(Partition partition, WorkerState worker) {
         outbox.getMessage(worker).addDeletedPartitions(partition.createKey());
         removeHolder(partition, worker);
     }
@@ -150,7 +150,7 @@ public final class PartitionCatalog {
     }
 
     /** Gives the copies and the shards of {@code run} to {@code partition}, which replaces it. */
-    void replaceRun(Piece run, Partition partition) {
+    public void replaceRun(Piece run, Partition partition) {
         List<WorkerState> holders = run.holders;
         storeCopier.moveCopy(run, partition);
         holders.forEach(holder -> addHolder(partition, holder));

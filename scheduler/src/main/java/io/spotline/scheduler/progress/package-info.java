@@ -1,2 +1,2 @@
-/** Results and their holders, the records that advance a job, and the deletion of data. */
+/** Results and their holders, and the records that advance a job. */
 package io.spotline.scheduler.progress;

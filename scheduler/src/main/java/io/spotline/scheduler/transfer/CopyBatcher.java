@@ -1,8 +1,8 @@
 package io.spotline.scheduler.transfer;
 
-import io.spotline.scheduler.state.Fleet;
-import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

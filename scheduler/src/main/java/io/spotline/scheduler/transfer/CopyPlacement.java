@@ -1,11 +1,11 @@
 package io.spotline.scheduler.transfer;
 
+import io.spotline.scheduler.accounting.Accountant;
 import io.spotline.scheduler.estimate.RevocationEstimator;
-import io.spotline.scheduler.report.Accountant;
-import io.spotline.scheduler.state.Fleet;
-import io.spotline.scheduler.state.Partition;
-import io.spotline.scheduler.state.StageRun;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.Partition;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -3,9 +3,9 @@ package io.spotline.scheduler.transfer;
 import io.spotline.protocol.message.ObjectFault;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferOutcome;
-import io.spotline.scheduler.state.JobRun;
-import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.Partition;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.Partition;
 
 /** Makes failed restores a reason for a stall, and bounds the retries of an unreadable object. */
 final class RestoreFailures {

@@ -2,7 +2,7 @@ package io.spotline.scheduler.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.AttemptSplit;
 import io.spotline.protocol.message.CommandResources;

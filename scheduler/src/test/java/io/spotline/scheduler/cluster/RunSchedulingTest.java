@@ -1,11 +1,11 @@
 package io.spotline.scheduler.cluster;
 
-import static io.spotline.protocol.Positions.END;
-import static io.spotline.protocol.Positions.createRange;
+import static io.spotline.plan.Positions.END;
+import static io.spotline.plan.Positions.createRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.plan.Positions;
 import io.spotline.protocol.JobStates;
-import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.HeavyBucket;
 import io.spotline.protocol.message.InputKind;

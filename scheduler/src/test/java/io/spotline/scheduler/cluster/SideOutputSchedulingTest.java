@@ -1,7 +1,7 @@
 package io.spotline.scheduler.cluster;
 
-import static io.spotline.protocol.Positions.END;
-import static io.spotline.protocol.Positions.createRange;
+import static io.spotline.plan.Positions.END;
+import static io.spotline.plan.Positions.createRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.DivisionKind;

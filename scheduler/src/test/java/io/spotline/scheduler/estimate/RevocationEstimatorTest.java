@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RevocationStatistics;
-import io.spotline.scheduler.state.Fleet;
+import io.spotline.scheduler.model.Fleet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -3,20 +3,21 @@ package io.spotline.scheduler.progress;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StageLayout;
+import io.spotline.scheduler.accounting.Accountant;
+import io.spotline.scheduler.disk.DiskReclaimer;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.estimate.RevocationEstimator;
 import io.spotline.scheduler.estimate.StoreBandwidthEstimator;
+import io.spotline.scheduler.grid.ShardCatalog;
 import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.lineage.LocationPublisher;
-import io.spotline.scheduler.report.Accountant;
-import io.spotline.scheduler.state.Fleet;
-import io.spotline.scheduler.state.JobRun;
-import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.StageRun;
-import io.spotline.scheduler.state.WorkerState;
-import io.spotline.scheduler.stripe.ShardCatalog;
+import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.WorkerState;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.CopyBatcher;
 import io.spotline.scheduler.transfer.CopyPlacement;
@@ -25,14 +26,14 @@ import io.spotline.scheduler.transfer.StoreCopier;
 import java.util.List;
 
 /** A catalog and a reclaimer with one worker and one resolved stage without consumers. */
-final class CatalogFixture {
-    final Outbox outbox = new Outbox(1);
-    final WorkerState worker;
-    final StageRun stage;
-    final PartitionCatalog catalog;
-    final DiskReclaimer reclaimer;
+public final class CatalogFixture {
+    public final Outbox outbox = new Outbox(1);
+    public final WorkerState worker;
+    public final StageRun stage;
+    public final PartitionCatalog catalog;
+    public final DiskReclaimer reclaimer;
 
-    CatalogFixture(int partitionCount) {
+    public CatalogFixture(int partitionCount) {
         Fleet fleet = new Fleet();
         Lineage lineage = new Lineage();
         LocationPublisher locations = new LocationPublisher(outbox);

@@ -2,8 +2,8 @@ package io.spotline.scheduler.progress;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.scheduler.state.Partition;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.Partition;
+import io.spotline.scheduler.model.WorkerState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;

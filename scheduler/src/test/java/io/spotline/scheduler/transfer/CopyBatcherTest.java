@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
-import io.spotline.scheduler.state.Fleet;
-import io.spotline.scheduler.state.Outbox;
-import io.spotline.scheduler.state.WorkerState;
+import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.WorkerState;
 import org.junit.jupiter.api.Test;
 
 class CopyBatcherTest {

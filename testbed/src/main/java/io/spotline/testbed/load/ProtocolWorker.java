@@ -1,6 +1,5 @@
 package io.spotline.testbed.load;
 
-import io.spotline.protocol.Inventories;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.FailureKind;
@@ -26,6 +25,7 @@ import io.spotline.protocol.transport.Addresses;
 import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.protocol.transport.ControlListener;
 import io.spotline.protocol.transport.ControlTimeouts;
+import io.spotline.protocol.transport.Inventories;
 import io.spotline.protocol.transport.StandbyConnections;
 import io.spotline.protocol.transport.Transport;
 import io.spotline.testbed.trace.Trace;

@@ -1,7 +1,7 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.plan.Positions;
 import io.spotline.protocol.JobStates;
-import io.spotline.protocol.Positions;
 import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.CommitDecided;

@@ -1,8 +1,8 @@
 package io.spotline.testbed.simulation;
 
-import io.spotline.execution.source.SplitPlanner;
+import io.spotline.format.source.SplitPlanner;
+import io.spotline.plan.PartitionCounts;
 import io.spotline.protocol.JobStates;
-import io.spotline.protocol.PartitionCounts;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputSplit;

@@ -2,7 +2,7 @@ package io.spotline.testbed.simulation;
 
 import static io.spotline.testbed.simulation.InvariantChecker.require;
 
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LocationUpdate;
@@ -14,7 +14,7 @@ import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.SchedulerEvent;
-import io.spotline.scheduler.progress.PieceRetention;
+import io.spotline.scheduler.division.PieceRetention;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

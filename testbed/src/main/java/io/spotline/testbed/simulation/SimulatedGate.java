@@ -1,7 +1,7 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.execution.task.AdjustableRange;
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.PositionRange;
 import java.util.Objects;
 

@@ -1,8 +1,8 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.plan.StageLayouts;
+import io.spotline.plan.StageLayouts.InputShape;
 import io.spotline.protocol.Identifiers;
-import io.spotline.protocol.StageLayouts;
-import io.spotline.protocol.StageLayouts.InputShape;
 import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.JobOptions;

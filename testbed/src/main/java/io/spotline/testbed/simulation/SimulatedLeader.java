@@ -1,8 +1,7 @@
 package io.spotline.testbed.simulation;
 
-import io.spotline.coordinator.leader.RecordFeed;
 import io.spotline.coordinator.metadata.MetadataState;
-import io.spotline.protocol.Inventories;
+import io.spotline.coordinator.tenure.RecordFeed;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.FleetOrders;
@@ -16,6 +15,7 @@ import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.StateCommand;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.WorkerReport;
+import io.spotline.protocol.transport.Inventories;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.SchedulerConfig;

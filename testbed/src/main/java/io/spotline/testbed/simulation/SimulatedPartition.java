@@ -1,6 +1,6 @@
 package io.spotline.testbed.simulation;
 
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;

@@ -1,7 +1,7 @@
 package io.spotline.testbed.simulation;
 
-import io.spotline.protocol.StageLayouts;
-import io.spotline.protocol.StageLayouts.InputShape;
+import io.spotline.plan.StageLayouts;
+import io.spotline.plan.StageLayouts.InputShape;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.ShardInventory;

@@ -1,6 +1,5 @@
 package io.spotline.testbed.simulation;
 
-import io.spotline.protocol.Inventories;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionKey;
@@ -12,6 +11,7 @@ import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerReport;
+import io.spotline.protocol.transport.Inventories;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

@@ -1,6 +1,6 @@
 package io.spotline.testbed.simulation;
 
-import io.spotline.protocol.GridColumns;
+import io.spotline.plan.GridColumns;
 import io.spotline.protocol.message.InputRange;
 import java.util.ArrayList;
 import java.util.BitSet;

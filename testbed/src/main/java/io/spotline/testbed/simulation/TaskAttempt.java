@@ -1,7 +1,7 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.execution.division.AttemptDivider;
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.RunningTask;

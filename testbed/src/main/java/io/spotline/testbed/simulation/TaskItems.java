@@ -1,6 +1,6 @@
 package io.spotline.testbed.simulation;
 
-import io.spotline.protocol.Positions;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.TaskSpec;
 import java.util.SplittableRandom;

@@ -2,9 +2,9 @@ package io.spotline.testbed.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spotline.storage.LocalFiles;
-import io.spotline.storage.ObjectInfo;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.object.LocalFiles;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;

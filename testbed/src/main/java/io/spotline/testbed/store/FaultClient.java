@@ -1,7 +1,7 @@
 package io.spotline.testbed.store;
 
 import com.google.gson.Gson;
-import io.spotline.storage.S3Config.AccessKey;
+import io.spotline.storage.s3.S3Config.AccessKey;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -1,7 +1,7 @@
 package io.spotline.testbed.store;
 
-import io.spotline.storage.LocalFiles;
-import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.object.LocalFiles;
+import io.spotline.storage.object.ObjectInfo;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

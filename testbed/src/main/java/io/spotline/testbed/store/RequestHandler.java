@@ -10,7 +10,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.spotline.storage.LocalFiles;
+import io.spotline.storage.object.LocalFiles;
 import io.spotline.testbed.store.FaultRule.Action;
 import io.spotline.testbed.store.HttpConnection.ConnectionClosedException;
 import io.spotline.testbed.store.S3Request.Operation;

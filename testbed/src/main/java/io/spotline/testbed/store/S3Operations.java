@@ -3,10 +3,10 @@ package io.spotline.testbed.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.spotline.storage.DirectoryListing;
-import io.spotline.storage.ListPage;
-import io.spotline.storage.ObjectInfo;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.directory.DirectoryListing;
+import io.spotline.storage.object.ListPage;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

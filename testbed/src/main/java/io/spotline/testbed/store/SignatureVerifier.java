@@ -2,7 +2,7 @@ package io.spotline.testbed.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spotline.storage.S3Config.AccessKey;
+import io.spotline.storage.s3.S3Config.AccessKey;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.spotline.testbed.store;
 
-import io.spotline.storage.S3Config.AccessKey;
+import io.spotline.storage.s3.S3Config.AccessKey;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -12,7 +12,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.spotline.storage.S3Config;
+import io.spotline.storage.s3.S3Config;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.spotline.plan.PartitionCounts;
 import io.spotline.protocol.JobStates;
-import io.spotline.protocol.PartitionCounts;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.RevocationStatistics;

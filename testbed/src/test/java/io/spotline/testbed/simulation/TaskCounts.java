@@ -1,6 +1,6 @@
 package io.spotline.testbed.simulation;
 
-import io.spotline.protocol.PartitionCounts;
+import io.spotline.plan.PartitionCounts;
 
 /** Inverts the engine's layout rule, for test jobs that need a given task count. */
 final class TaskCounts {

@@ -3,11 +3,11 @@ package io.spotline.testbed.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.spotline.storage.Globs;
-import io.spotline.storage.ObjectInfo;
-import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
-import io.spotline.storage.StorageUris;
+import io.spotline.storage.input.Globs;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spotline.protocol.FreePorts;
 import io.spotline.storage.ObjectStores;
-import io.spotline.storage.OutputPublisher;
-import io.spotline.storage.S3Config;
+import io.spotline.storage.output.OutputPublisher;
+import io.spotline.storage.s3.S3Config;
 import io.spotline.testsupport.MinioServer;
 import java.io.IOException;
 import java.net.URI;

@@ -4,7 +4,7 @@ import static io.spotline.testbed.store.FaultRule.createRule;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.storage.DirectoryUploader;
+import io.spotline.storage.output.DirectoryUploader;
 import io.spotline.testbed.store.FaultRule.Action;
 import java.nio.file.Files;
 import java.nio.file.Path;

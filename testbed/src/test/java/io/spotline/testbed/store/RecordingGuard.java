@@ -1,6 +1,6 @@
 package io.spotline.testbed.store;
 
-import io.spotline.storage.PublicationGuard;
+import io.spotline.storage.output.PublicationGuard;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.spotline.testbed.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.spotline.storage.ObjectChangedException;
-import io.spotline.storage.ObjectInfo;
+import io.spotline.storage.object.ObjectChangedException;
+import io.spotline.storage.object.ObjectInfo;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -7,10 +7,10 @@ import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
-import io.spotline.storage.ObjectWriter;
-import io.spotline.storage.StoreUnavailableException;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.ObjectWriter;
+import io.spotline.storage.object.StoreUnavailableException;
 import io.spotline.testbed.store.FaultRule.Action;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,10 +3,10 @@ package io.spotline.testbed.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.spotline.storage.ObjectStore;
-import io.spotline.storage.OutputCommit;
-import io.spotline.storage.OutputLayout;
-import io.spotline.storage.S3Config.AccessKey;
+import io.spotline.storage.manifest.OutputCommit;
+import io.spotline.storage.manifest.OutputLayout;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.s3.S3Config.AccessKey;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

@@ -4,8 +4,8 @@ import static io.spotline.testbed.store.StoreFixtures.ACCESS_KEY;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
-import io.spotline.storage.ObjectStore;
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.spotline.worker.disk;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.spotline.execution.partition.PartitionFile;
+import io.spotline.format.partition.PartitionFile;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.spotline.worker.disk;
 
-import io.spotline.protocol.GridColumns;
+import io.spotline.plan.GridColumns;
 import io.spotline.protocol.message.Codeword;
 import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.message.ShardChunk;

@@ -1,8 +1,8 @@
 package io.spotline.worker.disk;
 
-import io.spotline.execution.partition.BucketReport;
-import io.spotline.execution.partition.CorruptPartitionException;
-import io.spotline.execution.partition.PartitionFile;
+import io.spotline.format.partition.BucketReport;
+import io.spotline.format.partition.CorruptPartitionException;
+import io.spotline.format.partition.PartitionFile;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.PartitionInfo;
 import java.io.IOException;

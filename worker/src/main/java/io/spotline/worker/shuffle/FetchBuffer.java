@@ -6,8 +6,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.buffer.ByteBuf;
-import io.spotline.execution.partition.BlockFormat;
-import io.spotline.execution.partition.CorruptPartitionException;
+import io.spotline.format.partition.BlockFormat;
+import io.spotline.format.partition.CorruptPartitionException;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.FileSlice;
 import java.io.IOException;

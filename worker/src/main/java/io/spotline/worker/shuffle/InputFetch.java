@@ -1,6 +1,6 @@
 package io.spotline.worker.shuffle;
 
-import io.spotline.protocol.GridColumns;
+import io.spotline.plan.GridColumns;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.SlowFetch;

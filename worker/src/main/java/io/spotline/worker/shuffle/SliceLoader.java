@@ -1,7 +1,7 @@
 package io.spotline.worker.shuffle;
 
 import io.netty.buffer.ByteBuf;
-import io.spotline.execution.partition.CorruptPartitionException;
+import io.spotline.format.partition.CorruptPartitionException;
 import io.spotline.worker.disk.FileSlice;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;

@@ -1,7 +1,7 @@
 package io.spotline.worker.stripe;
 
-import io.spotline.execution.partition.PartitionFile;
-import io.spotline.protocol.GridColumns;
+import io.spotline.format.partition.PartitionFile;
+import io.spotline.plan.GridColumns;
 import io.spotline.protocol.message.Codeword;
 import io.spotline.worker.disk.FileSlice;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package io.spotline.worker.stripe;
 
-import io.spotline.execution.partition.PartitionFile;
+import io.spotline.format.partition.PartitionFile;
 import io.spotline.protocol.message.Codeword;
 import io.spotline.protocol.message.Relays;
 import io.spotline.protocol.message.ShardHeader;

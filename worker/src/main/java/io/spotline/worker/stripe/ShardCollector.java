@@ -1,6 +1,6 @@
 package io.spotline.worker.stripe;
 
-import io.spotline.execution.partition.CorruptPartitionException;
+import io.spotline.format.partition.CorruptPartitionException;
 import io.spotline.protocol.message.Codeword;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Relays;

@@ -1,7 +1,7 @@
 package io.spotline.worker.stripe;
 
-import io.spotline.execution.partition.CorruptPartitionException;
-import io.spotline.execution.partition.PartitionIndexer;
+import io.spotline.format.partition.CorruptPartitionException;
+import io.spotline.format.partition.PartitionIndexer;
 import io.spotline.protocol.message.Codeword;
 import io.spotline.protocol.message.Transfer;
 import io.spotline.worker.disk.DataDirectory;

@@ -2,8 +2,8 @@ package io.spotline.worker.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.execution.partition.Compression;
-import io.spotline.execution.partition.PartitionWriter;
+import io.spotline.format.partition.Compression;
+import io.spotline.format.partition.PartitionWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

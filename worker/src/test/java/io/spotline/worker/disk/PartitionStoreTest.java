@@ -3,8 +3,8 @@ package io.spotline.worker.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.spotline.execution.partition.Compression;
-import io.spotline.execution.partition.PartitionWriter;
+import io.spotline.format.partition.Compression;
+import io.spotline.format.partition.PartitionWriter;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.worker.concurrent.WorkerLoop;
 import java.io.IOException;

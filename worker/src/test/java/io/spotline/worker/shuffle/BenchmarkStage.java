@@ -1,7 +1,7 @@
 package io.spotline.worker.shuffle;
 
-import io.spotline.execution.partition.Compression;
-import io.spotline.execution.partition.PartitionWriter;
+import io.spotline.format.partition.Compression;
+import io.spotline.format.partition.PartitionWriter;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionInfo;

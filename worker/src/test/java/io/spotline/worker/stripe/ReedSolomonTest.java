@@ -2,7 +2,7 @@ package io.spotline.worker.stripe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.protocol.GridColumns;
+import io.spotline.plan.GridColumns;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,0 +1,81 @@
+package io.spotline.coordinator.catalog;
+
+import io.spotline.coordinator.metadata.DecisionLog;
+import io.spotline.coordinator.submission.JarRepository;
+import io.spotline.coordinator.tenure.LeaderContext;
+import io.spotline.coordinator.tenure.Tenure;
+import io.spotline.protocol.message.StateRecord;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frees old decision log entries, jars and task logs. What it selects stays unused under any later
+ * leader.
+ */
+public final class GarbageCollector {
+    private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
+
+    /** A takeover has the store to itself, and a short tenure still has a collection. */
+    private static final Duration INITIAL_DELAY = Duration.ofSeconds(10);
+
+    private GarbageCollector() {}
+
+    /** Runs until the thread is interrupted. */
+    public static void runCollections(Tenure leader, LeaderContext context)
+            throws InterruptedException {
+        JarRepository jars = context.planner().getJars();
+        boolean hadUnfinishedJobs = true;
+        for (Duration delay = INITIAL_DELAY; ; delay = context.collectionInterval()) {
+            Thread.sleep(delay);
+            boolean hasUnfinishedJobs = leader.getState().hasUnfinishedJobs();
+            boolean isIdle = !jars.pollActivity() && !hadUnfinishedJobs && !hasUnfinishedJobs;
+            hadUnfinishedJobs = hasUnfinishedJobs;
+            try {
+                new DecisionLog(context.store(), context.layout())
+                        .emptyOldEntries(leader.getState().getDecisionNumberHint());
+                if (isIdle) {
+                    endJarGeneration(leader, jars);
+                }
+                long generation = leader.getState().findOldestJarGeneration();
+                // A recovery must not return to a state in which an older generation is in use.
+                leader.getDecisions().awaitLogged(leader.getState().getPosition().getSequence());
+                jars.deleteJarsBefore(generation);
+                deleteExpiredTaskLogs(leader);
+            } catch (IOException e) {
+                LOG.warn("cannot free old objects in the store: {}", e.toString());
+            }
+        }
+    }
+
+    /** An idle cluster adds no records, so its generation would otherwise never end. */
+    private static void endJarGeneration(Tenure leader, JarRepository jars)
+            throws IOException, InterruptedException {
+        long generation = leader.getState().getJarGeneration();
+        if (jars.hasJars(generation) || jars.hasJars(generation - 1)) {
+            leader.getAppender()
+                    .commitProposal(
+                            StateRecord.newBuilder()
+                                    .setRecord(leader.getClock().createRecord(0))
+                                    .setIdleJarGenerationCount(
+                                            leader.getState().getIdleJarGenerationCount() + 1)
+                                    .build());
+        }
+    }
+
+    private static void deleteExpiredTaskLogs(Tenure leader)
+            throws IOException, InterruptedException {
+        List<Long> jobIds = leader.getTaskLogs().listJobIds();
+        // A former leader would not know the latest jobs.
+        leader.getAppender().confirmLeadership();
+        // A fenced group still has its Raft quorum.
+        leader.getDecisions().probeLog();
+        for (long jobId : jobIds) {
+            if (leader.getState().findJob(jobId).isEmpty()) {
+                leader.getTaskLogs().deleteLogs(jobId);
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The class loader of a job's jar, and the interface of a loaded job. */
+package io.spotline.execution.loader;

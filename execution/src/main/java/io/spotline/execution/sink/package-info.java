@@ -1,5 +1,0 @@
-/**
- * Output files. {@link io.spotline.execution.sink.PartFileWriter} formats the records of one task
- * as lines, on the task's thread. The bytes of a part file depend only on the records.
- */
-package io.spotline.execution.sink;

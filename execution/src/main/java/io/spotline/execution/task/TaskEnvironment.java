@@ -1,0 +1,99 @@
+package io.spotline.execution.task;
+
+import io.spotline.execution.pipe.SideFileSource;
+import io.spotline.format.partition.Compression;
+import io.spotline.format.source.SourceEnvironment;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What the worker provides to one task attempt. */
+public interface TaskEnvironment extends SourceEnvironment {
+    /**
+     * Returns the blocks of input {@code inputIndex}: one segment per partition of the task's
+     * {@code InputRange}, in partition order, holding the file's bytes for the range of buckets.
+     * Segments can be on the heap, native or mapped, and are valid until the task returns.
+     */
+    List<MemorySegment> getInputSegments(int inputIndex);
+
+    /**
+     * Returns the index of the task that produced each of {@link #getInputSegments}, or null if no
+     * partition has several segments: one for each of its runs and, within a run, of its stripes.
+     */
+    default int @Nullable [] getSegmentTaskIndexes(int inputIndex) {
+        return null;
+    }
+
+    /** Returns a directory for spill files, which the worker deletes after the attempt. */
+    Path getScratchDirectory() throws IOException;
+
+    /**
+     * Returns a directory on the scratch directory's file system for files that outlive the
+     * attempt. Whoever creates a file there deletes it.
+     */
+    default Path getSharedScratchDirectory() throws IOException {
+        return Objects.requireNonNull(getScratchDirectory().toAbsolutePath().getParent());
+    }
+
+    /**
+     * Counts {@code byteCount} bytes outside the scratch directory in the disk budget, and returns
+     * the action that releases them, which may run after the attempt.
+     *
+     * @param evictor runs on any thread when the disk is full, and may release the bytes
+     * @throws IOException if they exceed the budget
+     */
+    default Runnable reserveDiskBytes(long byteCount, Runnable evictor) throws IOException {
+        return () -> {};
+    }
+
+    /**
+     * Returns where the side files of input {@code inputIndex} stay from job to job, or null if
+     * they stay only for this job. If the source has them already, the input can have no segments.
+     */
+    default @Nullable SideFileSource findSideFileSource(int inputIndex) {
+        return null;
+    }
+
+    /** Returns the output path. For a partition file, it can hold stale bytes of any length. */
+    Path getOutputFile();
+
+    /** Used only by the stages of a {@code FileSink}. */
+    default OutputStore getOutputStore() {
+        throw new UnsupportedOperationException(getClass() + " has no output store");
+    }
+
+    /**
+     * Returns the codec for those blocks of the partition file that it shrinks. It affects neither
+     * digests nor raw sizes.
+     */
+    default Compression getCompression() {
+        return Compression.NONE;
+    }
+
+    /** Returns null if the attempt always covers its whole task. */
+    default @Nullable RangeEnvironment getRangeEnvironment() {
+        return null;
+    }
+
+    /**
+     * Returns whether a later job can resume this one, and so needs the digests of its commands.
+     */
+    default boolean isJobResumable() {
+        return true;
+    }
+
+    /** Called for records that the task consumes or emits, which shows that it does not hang. */
+    default void recordActivity() {}
+
+    /** Returns a stream whose lines go to the job's log, as those of the program {@code source}. */
+    default OutputStream openLog(String source) {
+        return OutputStream.nullOutputStream();
+    }
+
+    /** Polled between batches of records. */
+    boolean isCancelled();
+}

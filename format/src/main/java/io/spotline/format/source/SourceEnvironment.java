@@ -1,0 +1,22 @@
+package io.spotline.format.source;
+
+import io.spotline.protocol.message.InputSplit;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** What a task provides to the reader of an input split. */
+public interface SourceEnvironment {
+    /**
+     * Opens the stored bytes of the split's object from {@code offset} to the object's end. The
+     * stream resumes after network errors. An {@link IOException} from this method or the stream
+     * must reach the worker as the cause of the task's failure.
+     */
+    InputStream openSource(InputSplit split, long offset) throws IOException;
+
+    default InputAnnotations getInputAnnotations() {
+        return InputAnnotations.NONE;
+    }
+
+    /** Returns the heap bytes that the task's buffers may use before they spill. */
+    long getMemoryBudgetBytes();
+}

@@ -1,0 +1,111 @@
+package io.spotline.format.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spotline.plan.PartitionCounts;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.Source;
+import io.spotline.protocol.message.SourceTask;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.LongRange;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SplitPlannerTest {
+    private static final Source SOURCE =
+            Source.newBuilder().setGlob("*").setSplittable(true).build();
+    private static final SplitPlanner.PrefixReader FAILING_READER =
+            (_, _) -> {
+                throw new IOException("store unreachable");
+            };
+
+    @Property(tries = 50)
+    void coversObjectsInOrder(
+            @ForAll @Size(min = 1, max = 20)
+                    List<@LongRange(max = 5_000_000_000_000L) Long> lengths)
+            throws IOException {
+        List<InputSplit> objects = new ArrayList<>();
+        lengths.forEach(length -> objects.add(createObject("file" + objects.size(), length)));
+
+        List<SourceTask> tasks =
+                SplitPlanner.planTasks(SOURCE, objects, (_, count) -> new byte[count]);
+
+        assertThat(tasks.size()).isBetween(1, PartitionCounts.MAX_TASK_COUNT);
+        Iterator<InputSplit> splits =
+                tasks.stream().flatMap(task -> task.getSplitsList().stream()).iterator();
+        for (InputSplit object : objects) {
+            long offset = 0;
+            do {
+                InputSplit split = splits.next();
+                assertThat(split.getUri() + split.getStartOffset())
+                        .isEqualTo(object.getUri() + offset);
+                offset = split.getEndOffset();
+            } while (offset < object.getObjectLength());
+            assertThat(offset).isEqualTo(object.getObjectLength());
+        }
+        assertThat(splits.hasNext()).isFalse();
+    }
+
+    @Test
+    void packsSmallFilesWithoutReadingThem() throws IOException {
+        List<InputSplit> objects =
+                IntStream.range(0, 10_000)
+                        .mapToObj(index -> createObject(index + ".gz", 100))
+                        .toList();
+
+        assertThat(SplitPlanner.planTasks(SOURCE, objects, FAILING_READER))
+                .hasSizeBetween(100, 500)
+                .allSatisfy(task -> assertThat(task.getSplitsCount()).isBetween(20, 100));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1f8b08040000000000ff060042430200, true, true",
+        "1f8b08040000000000ff060042430200, false, false",
+        "1f8b0800000000000003000000000000, true, false",
+        "28b52ffd000000000000000000000000, true, false"
+    })
+    void splitsCompressedFileOnlyIfBgzf(String prefix, boolean isSplittable, boolean expectsSplits)
+            throws IOException {
+        List<SourceTask> tasks =
+                SplitPlanner.planTasks(
+                        SOURCE.toBuilder().setSplittable(isSplittable).build(),
+                        List.of(createObject("reads", 1 << 30)),
+                        (_, _) -> HexFormat.of().parseHex(prefix));
+
+        assertThat(tasks.size() > 1).isEqualTo(expectsSplits);
+        assertThat(tasks.getLast().getSplits(0).getBgzf()).isEqualTo(expectsSplits);
+    }
+
+    @Test
+    void namesObjectThatCannotBeRead() {
+        List<InputSplit> objects = List.of(createObject("reads", 1 << 30));
+
+        assertThatThrownBy(() -> SplitPlanner.planTasks(SOURCE, objects, FAILING_READER))
+                .isInstanceOf(IOException.class)
+                .hasMessage("cannot read reads: store unreachable");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "7, 7", "1000000, 1024", "9223372036854775807, 32768"})
+    void spreadsRange(long rangeCount, int expectedTaskCount) throws IOException {
+        Source source = Source.newBuilder().setRangeCount(rangeCount).build();
+
+        assertThat(SplitPlanner.planTasks(source, List.of(), FAILING_READER))
+                .hasSize(expectedTaskCount);
+    }
+
+    private static InputSplit createObject(String uri, long length) {
+        return InputSplit.newBuilder().setUri(uri).setObjectLength(length).build();
+    }
+}

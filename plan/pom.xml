@@ -1,0 +1,17 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.spotline</groupId>
+    <artifactId>spotline-parent</artifactId>
+    <version>0.4.0</version>
+  </parent>
+  <artifactId>spotline-plan</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.spotline</groupId>
+      <artifactId>spotline-protocol</artifactId>
+    </dependency>
+  </dependencies>
+</project>

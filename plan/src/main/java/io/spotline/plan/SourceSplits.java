@@ -1,0 +1,30 @@
+package io.spotline.plan;
+
+import io.spotline.protocol.message.Source;
+import io.spotline.protocol.message.SourceTask;
+import io.spotline.protocol.message.TaskSpec;
+
+/** Assigns the planned splits of a source to a task. */
+public final class SourceSplits {
+    private SourceSplits() {}
+
+    /** Adds the splits of task {@code taskIndex}, and the objects whose headers it compares. */
+    public static void addSplits(Source source, int taskIndex, TaskSpec.Builder spec) {
+        spec.addAllSplits(source.getTasks(taskIndex).getSplitsList());
+        SourceTask firstTask = source.getTasks(0);
+        if (!firstTask.hasFirstObject()) {
+            return;
+        }
+        spec.setFirstObject(firstTask.getFirstObject());
+        String firstUri = firstTask.getFirstObject().getUri();
+        if (spec.getSplitsList().stream()
+                .anyMatch(
+                        split -> split.getStartOffset() == 0 && split.getUri().equals(firstUri))) {
+            source.getTasksList().stream()
+                    .flatMap(task -> task.getSplitsList().stream())
+                    .filter(split -> split.getStartOffset() == 0 && split.getObjectLength() > 0)
+                    .filter(split -> !split.getIndexFile() && !split.getUri().equals(firstUri))
+                    .forEach(spec::addLaterObjects);
+        }
+    }
+}

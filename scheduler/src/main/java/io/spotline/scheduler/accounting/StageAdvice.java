@@ -1,0 +1,28 @@
+package io.spotline.scheduler.accounting;
+
+import io.spotline.scheduler.model.Attempt;
+import io.spotline.scheduler.model.StageRun;
+
+/** Says what a job can change where the engine may not, because the output could depend on it. */
+final class StageAdvice {
+    private static final int MIN_PIPE_TASK_SECONDS = 10;
+
+    private StageAdvice() {}
+
+    /** Returns "" for no advice; {@code maxTaskSeconds} covers the stage's finished tasks. */
+    static String formatAdvice(StageRun stage, double maxTaskSeconds, long nowMicros) {
+        if (!stage.plan.getHasDefaultPipeBatches()) {
+            return "";
+        }
+        double maxSeconds = maxTaskSeconds;
+        for (Attempt attempt : stage.attempts) {
+            maxSeconds = Math.max(maxSeconds, attempt.getSlotMicros(nowMicros) / 1e6);
+        }
+        return maxSeconds < MIN_PIPE_TASK_SECONDS
+                ? ""
+                : ("a task of stage %d takes over %d s, and its pipe has the default batch size, so other slots"
+                                + " cannot share it and a loss repeats it; if the command accepts any part of its input,"
+                                + " choose Command.withBatchBytes so that a batch takes a few seconds")
+                        .formatted(stage.index, MIN_PIPE_TASK_SECONDS);
+    }
+}

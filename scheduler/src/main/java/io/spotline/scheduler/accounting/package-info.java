@@ -1,0 +1,2 @@
+/** Billing, forecasts and the reports that users see. */
+package io.spotline.scheduler.accounting;

@@ -1,0 +1,2 @@
+/** The ranges and pieces of divided tasks. */
+package io.spotline.scheduler.division;

@@ -1,0 +1,158 @@
+package io.spotline.scheduler.model;
+
+import io.spotline.protocol.message.PositionRange;
+import java.util.List;
+
+/** One lease of a task to a worker. */
+public final class Attempt {
+    public final long id;
+    public final Task task;
+    public final WorkerState worker;
+
+    /** When the attempt was leased, was unblocked, or took a slot, whichever is latest. */
+    public long progressMicros;
+
+    /**
+     * When the attempt took its slot. Unlike {@link #progressMicros}, its runs do not change that.
+     */
+    public long startMicros;
+
+    /** When the worker last reported that the attempt consumes or emits records; 0 if never. */
+    public long activityMicros;
+
+    public boolean hasFetchedInputs;
+    public boolean hasStarted;
+
+    /**
+     * Whether the attempt waits for a lost partition or for pieces. A blocked attempt does not
+     * count as load.
+     */
+    public boolean isBlocked;
+
+    /** The positions that the attempt has yet to store. */
+    public PositionRange range;
+
+    /** What the attempt reads instead of the stage's shuffle inputs, if not empty. */
+    public final List<Piece> extracts;
+
+    /** The time between the attempt's pieces; 0 if it writes at most one. */
+    public final long pieceIntervalMicros;
+
+    /** See {@code TaskSpec.publishes_runs}. */
+    public final boolean publishesRuns;
+
+    public final AttemptForecast forecast;
+
+    /** Whether this head has finished its own range. */
+    public boolean isAwaitingPieces;
+
+    /** The pieces that this head has been told to read, and the holders that were named. */
+    public List<Piece> sentPieces = List.of();
+
+    public List<WorkerState> sentHolders = List.of();
+
+    /** The slot time before {@link #progressMicros} that no stored piece accounts for. */
+    public long earlierSlotMicros;
+
+    /**
+     * When the attempt ceased to hold a slot, as for an upload; the maximum while it may hold one.
+     */
+    public long slotEndMicros = Long.MAX_VALUE;
+
+    public boolean wasDuplicated;
+
+    /** Whether the task no longer counts on this attempt to finish. */
+    public boolean isHanging;
+
+    /** Whether the attempt has run so much longer than expected that it may never free its slot. */
+    public boolean isOverdue;
+
+    /** Whether the attempt runs only while no other does on its worker. */
+    public final boolean isIsolated;
+
+    public Attempt(long id, Task task, WorkerState worker, Division.Gap gap, long nowMicros) {
+        this.id = id;
+        this.task = task;
+        this.worker = worker;
+        progressMicros = nowMicros;
+        range = gap.range();
+        isIsolated = task.needsIsolation();
+        extracts = gap.extracts();
+        publishesRuns = task.publishesRuns();
+        pieceIntervalMicros =
+                Math.max(
+                        publishesRuns && task.stage.isDivisible()
+                                ? task.stage.copies.runIntervalMicros
+                                : 0,
+                        task.division == null || isHead()
+                                ? 0
+                                : task.division.getPieceIntervalMicros());
+        forecast = new AttemptForecast(gap.estimatedMicros());
+    }
+
+    /** Returns whether the attempt writes the task's partition, rather than pieces. */
+    public boolean isHead() {
+        return !publishesRuns && range.getFirst() == task.range.getFirst();
+    }
+
+    public boolean isPartial() {
+        return range.getFirst() != task.range.getFirst() || range.getEnd() != task.range.getEnd();
+    }
+
+    /** Returns whether the attempt has yet to fetch partitions of earlier stages. */
+    public boolean needsInputs() {
+        return !hasFetchedInputs && task.needsInputs(extracts);
+    }
+
+    /** Returns the range for a duplicate, with the extracts if other workers hold all of them. */
+    public Division.Gap createDuplicateGap() {
+        boolean hasExtracts =
+                extracts.stream()
+                        .allMatch(piece -> piece.isCurrent() && !piece.holders.contains(worker));
+        return new Division.Gap(
+                range, forecast.estimatedMicros, hasExtracts ? extracts : List.of());
+    }
+
+    /**
+     * Returns whether the attempt has read its buckets from the relays, and waits for a slot.
+     * Moving it would repeat that, whereas the attempts before it can release extracts.
+     */
+    public boolean isQueuedWithStripes() {
+        return hasFetchedInputs
+                && !hasStarted
+                && extracts.isEmpty()
+                && task.stage.inputEdges.findInputGrid() != null;
+    }
+
+    public boolean hasDuplicate() {
+        return wasDuplicated
+                && task.attempts.stream()
+                        .anyMatch(
+                                other ->
+                                        other != this
+                                                && other.range.getFirst() == range.getFirst());
+    }
+
+    public long getSlotMicros(long nowMicros) {
+        return earlierSlotMicros
+                + (hasStarted && !isBlocked
+                        ? Math.max(0, Math.min(nowMicros, slotEndMicros) - progressMicros)
+                        : 0);
+    }
+
+    /** Returns the part of the slot time since the worker's last response, times the cores. */
+    public long measureUnconfirmedMicros(long nowMicros) {
+        long confirmedMicros = getSlotMicros(Math.min(nowMicros, worker.confirmedUntilMicros));
+        return task.stage.demand.coreCount() * (getSlotMicros(nowMicros) - confirmedMicros);
+    }
+
+    /** Returns the time since the attempt last started, consumed a record or emitted one. */
+    public long measureInactiveMicros(long nowMicros) {
+        return nowMicros
+                - Math.max(Math.max(progressMicros, activityMicros), forecast.itemStartMicros);
+    }
+
+    public void setSlotEnd(long micros) {
+        slotEndMicros = micros;
+    }
+}

@@ -1,0 +1,223 @@
+package io.spotline.scheduler.model;
+
+import io.spotline.plan.ConditionalStages;
+import io.spotline.plan.Positions;
+import io.spotline.plan.StageLayouts;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.InputRange;
+import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.StageInput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The input {@link Edge}s of one stage: what each task reads, demands and waits for. */
+public final class InputEdges {
+    private final StageRun stage;
+    private final List<Edge> edges = new ArrayList<>();
+    private final List<Edge> narrowEdges = new ArrayList<>();
+    private final List<Edge> wideEdges = new ArrayList<>();
+
+    /** Empty until the stage is resolved. */
+    private List<StageLayouts.InputShape> shapes = List.of();
+
+    /** The partitions of all narrow edges in order, of which each task reads one range. */
+    private List<Partition> narrowPartitions = List.of();
+
+    /** The number of tasks for which {@link Task#demandsInputs} holds. */
+    private int demandingTaskCount;
+
+    private double meanTaskBytes;
+
+    InputEdges(StageRun stage) {
+        this.stage = stage;
+    }
+
+    Edge addEdge(StageRun producer, InputKind kind) {
+        Edge edge = new Edge(producer, stage, edges.size(), kind);
+        edges.add(edge);
+        (edge.isNarrow ? narrowEdges : wideEdges).add(edge);
+        return edge;
+    }
+
+    /** Describes the producers' results so far, from which the stage's layout follows. */
+    public List<StageLayouts.InputShape> createShapes() {
+        return edges.stream()
+                .map(edge -> edge.producer)
+                .map(
+                        producer ->
+                                new StageLayouts.InputShape(
+                                        producer.layout,
+                                        producer.results.rawBytes,
+                                        producer.results.listHeavyBuckets()))
+                .toList();
+    }
+
+    /** Returns false if the stage is known not to read input {@code inputIndex}, or may not. */
+    public boolean readsInput(int inputIndex) {
+        StageInput input = stage.plan.getInputs(inputIndex);
+        return shapes.isEmpty()
+                ? !stage.isUnused() && !edges.get(inputIndex).producer.isUnused()
+                : ConditionalStages.isRead(input, shapes.get(inputIndex));
+    }
+
+    void fixShapes() {
+        shapes = createShapes();
+        wideEdges.removeIf(edge -> !readsInput(edge.inputIndex));
+        narrowPartitions =
+                narrowEdges.stream().flatMap(edge -> edge.producer.partitions.stream()).toList();
+        meanTaskBytes =
+                edges.stream()
+                                .filter(edge -> !edge.isSideInput)
+                                .mapToDouble(edge -> (double) edge.producer.results.rawBytes)
+                                .sum()
+                        / stage.layout.getTaskCount();
+    }
+
+    /** Returns what {@code task} reads over each edge. */
+    public List<InputRange> computeRanges(Task task) {
+        return StageLayouts.computeInputRanges(stage.plan, shapes, stage.layout, task.index);
+    }
+
+    /** Returns the key positions that {@code task} reads from input 0, which is a shuffle. */
+    public PositionRange computeKeyRange(Task task) {
+        return Positions.computeKeyRange(computeRanges(task).getFirst());
+    }
+
+    public boolean hasNarrowEdge() {
+        return !narrowEdges.isEmpty();
+    }
+
+    /** Returns the partitions that {@code task} reads over narrow edges. */
+    public List<Partition> findNarrowPartitions(Task task) {
+        if (narrowEdges.isEmpty()) {
+            return List.of();
+        }
+        int taskCount = stage.layout.getTaskCount();
+        return narrowPartitions.subList(
+                StageLayouts.computeBoundary(narrowPartitions.size(), taskCount, task.index),
+                StageLayouts.computeBoundary(narrowPartitions.size(), taskCount, task.index + 1));
+    }
+
+    /** Returns the stages of which {@code task} reads at least one partition. */
+    public List<StageRun> listProducers(Task task) {
+        List<StageRun> producers = new ArrayList<>();
+        for (Partition partition : findNarrowPartitions(task)) {
+            if (producers.isEmpty() || producers.getLast() != partition.stage) {
+                producers.add(partition.stage);
+            }
+        }
+        wideEdges.forEach(edge -> producers.add(edge.producer));
+        return producers;
+    }
+
+    /** Returns the stages of which every task reads all partitions. */
+    public List<StageRun> listWideProducers() {
+        return wideEdges.stream().map(edge -> edge.producer).toList();
+    }
+
+    /** Returns the stored bytes that all tasks together read over narrow edges. */
+    public double estimateNarrowBytes() {
+        return narrowEdges.stream()
+                .mapToDouble(edge -> edge.producer.results.estimateStoredBytes())
+                .sum();
+    }
+
+    /** Returns the stored bytes that all tasks together read over shuffle edges. */
+    public double estimateShuffleBytes() {
+        double byteCount = 0;
+        for (Edge edge : wideEdges) {
+            byteCount += edge.isShuffle() ? (double) edge.producer.results.storedBytes : 0;
+        }
+        return byteCount;
+    }
+
+    /**
+     * Returns the stored bytes of the stages behind narrow and shuffle edges, each counted once.
+     */
+    public double estimateDistinctInputBytes() {
+        return Stream.concat(narrowEdges.stream(), wideEdges.stream().filter(Edge::isShuffle))
+                .map(edge -> edge.producer)
+                .distinct()
+                .mapToDouble(producer -> producer.results.estimateStoredBytes())
+                .sum();
+    }
+
+    boolean hasSideInput() {
+        for (Edge edge : wideEdges) {
+            if (edge.isSideInput) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Returns the bytes that {@code task} reads from its source, or the mean task from its inputs.
+     */
+    public double estimateTaskBytes(Task task) {
+        return stage.plan.hasSource()
+                ? (double) stage.plan.getSource().getTasks(task.index).getEstimatedBytes()
+                : meanTaskBytes;
+    }
+
+    /** Returns the grid of the first input that is read from relays, if any. */
+    public @Nullable StageGrid findInputGrid() {
+        for (Edge edge : wideEdges) {
+            if (!edge.isSideInput && edge.producer.copies.grid != null) {
+                return edge.producer.copies.grid;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether a wide edge lacks a partition. */
+    public boolean blocksAllTasks() {
+        for (Edge edge : wideEdges) {
+            if (edge.blocksAllTasks()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether a partition that {@code task} waits for is not available. */
+    public boolean blocksTask(Task task) {
+        for (Partition partition : findNarrowPartitions(task)) {
+            if (!partition.isAvailable()) {
+                return true;
+            }
+        }
+        return blocksAllTasks();
+    }
+
+    boolean hasDemandingTask() {
+        return demandingTaskCount > 0;
+    }
+
+    /**
+     * Starts or ends the demand of {@code task}, and adds the inputs whose need may have changed to
+     * {@code changedPartitions}.
+     */
+    public void updateDemand(Task task, boolean demandsInputs, Queue<Partition> changedPartitions) {
+        if (demandsInputs == task.demandsInputs) {
+            return;
+        }
+        task.demandsInputs = demandsInputs;
+        int demandChange = demandsInputs ? 1 : -1;
+        for (Partition partition : findNarrowPartitions(task)) {
+            partition.addDemand(demandChange, changedPartitions);
+        }
+        demandingTaskCount += demandChange;
+        if (demandingTaskCount == Math.max(demandChange, 0)) {
+            wideEdges.forEach(edge -> edge.addWideDemand(demandChange, changedPartitions));
+        }
+    }
+
+    /** Ends the demand for every input partition that the stage has until it is resolved. */
+    public void endUnresolvedDemand(Queue<Partition> changedPartitions) {
+        edges.forEach(edge -> edge.addWideDemand(-1, changedPartitions));
+    }
+}

@@ -1,0 +1,105 @@
+package io.spotline.scheduler.model;
+
+import io.spotline.protocol.RetainedResults;
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.Resumption;
+import io.spotline.protocol.message.ReuseOrder;
+import io.spotline.protocol.message.StageReuse;
+import io.spotline.protocol.message.StoredFiles;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** What a job takes over from the job that it resumes. Empty for any other job. */
+public final class JobReuse {
+    private final Resumption resumption;
+
+    /** The reused stages that have tasks, ascending. */
+    public final List<Integer> stageIndexes;
+
+    /** The slot time that the resumed job spent on them. */
+    public final long computeMicros;
+
+    /** Whether the job waits for the workers to report the files that they have retained. */
+    public boolean isAwaitingFiles;
+
+    /** Not empty while the check of a stage's programs waits for further workers. */
+    public String stallReason = "";
+
+    /** Whether the commit must wait, because no {@code reuse_checked} record has been proposed. */
+    public boolean isUnchecked;
+
+    /** The task of each stage whose sample has been rebuilt. */
+    public final Map<Integer, Integer> sampledTaskIndexesByStage = new HashMap<>();
+
+    JobReuse(JobSubmitted submission) {
+        resumption = submission.getResumption();
+        stageIndexes =
+                IntStream.range(0, resumption.getStagesCount())
+                        .filter(index -> getStage(index).getResult().hasCompletion())
+                        .boxed()
+                        .toList();
+        computeMicros =
+                stageIndexes.stream()
+                        .mapToLong(
+                                index ->
+                                        RetainedResults.sumSlotMicros(
+                                                submission.getGraph().getStages(index),
+                                                getStage(index).getResult().getCompletion()))
+                        .sum();
+        isAwaitingFiles = !stageIndexes.isEmpty();
+        isUnchecked = isAwaitingFiles;
+    }
+
+    public StageReuse getStage(int stageIndex) {
+        return stageIndex < resumption.getStagesCount()
+                ? resumption.getStages(stageIndex)
+                : StageReuse.getDefaultInstance();
+    }
+
+    ReuseOrder createOrder() {
+        ReuseOrder.Builder order =
+                ReuseOrder.newBuilder().setSourceJobId(resumption.getSourceJobId());
+        for (int index : stageIndexes) {
+            order.addStageIndexes(index)
+                    .addSourceStageIndexes(getStage(index).getSourceStageIndex())
+                    .addCommandFilesBuilder()
+                    .addAllFileNames(
+                            getStage(index)
+                                    .getResult()
+                                    .getCompletion()
+                                    .getSideOutput()
+                                    .getFileDigestsMap()
+                                    .keySet());
+        }
+        return order.build();
+    }
+
+    /** Returns the URI of {@code objectId} if the resumed job stored it for {@code file}, or "". */
+    String findObjectUri(Partition file, long objectId) {
+        StoredFiles files = getStage(file.stage.index).getResult().getStoredFiles();
+        return file.index < files.getObjectIdsCount() && files.getObjectIds(file.index) == objectId
+                ? RetainedResults.formatObjectUri(files.getPrefixUri(), file.task.index, objectId)
+                : "";
+    }
+
+    /** Returns how the reuse of a stage has been checked, or why the stage is not reused. */
+    public String describeStage(int stageIndex) {
+        StageReuse stage = getStage(stageIndex);
+        if (!stage.hasResult()) {
+            return stage.getReason();
+        }
+        Integer taskIndex = sampledTaskIndexesByStage.get(stageIndex);
+        return "has the plan, code, values and input of stage %d; %s"
+                .formatted(
+                        stage.getSourceStageIndex(),
+                        isUnchecked
+                                ? "its checks have not finished"
+                                : taskIndex == null
+                                        ? "no sample was rebuilt"
+                                        : "a rebuild of partition "
+                                                + taskIndex
+                                                + " gave the same records");
+    }
+}

@@ -1,0 +1,200 @@
+package io.spotline.scheduler.model;
+
+import io.spotline.plan.Positions;
+import io.spotline.protocol.SideOutputs;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.SideOutput;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferKind;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The stored output of one {@link Task}, and where it is. */
+public sealed class Partition permits Piece {
+    public final StageRun stage;
+
+    /** Into {@link StageRun#partitions}. It is the task's index unless the stage has runs. */
+    public int index;
+
+    /** See {@code PartitionKey.run_id}. */
+    public final long runId;
+
+    public final Task task;
+
+    /** Whether an attempt has succeeded, which fixes the digest and the sizes. */
+    public boolean hasResult;
+
+    public long digest;
+    public long recordCount;
+    public long rawBytes;
+    public long storedBytes;
+    public long computeMicros;
+
+    /** Null once the stage has completed, and in a job without counters or a rejects output. */
+    public @Nullable SideOutput sideOutput;
+
+    /** The sink's part file or the checkpoint object; 0 if there is none or it is corrupt. */
+    public long objectId;
+
+    /** The object that copies this file alone, outside any checkpoint; 0 if there is none. */
+    public long storeCopyId;
+
+    public boolean isUploading;
+    public boolean isRestoring;
+
+    /** Whether this partition of a reused stage must be computed again, to compare its digest. */
+    public boolean isSampled;
+
+    // Immutable lists that are replaced on change: most are empty or short, and there are millions.
+    public List<WorkerState> holders = List.of();
+    public List<WorkerState> plannedHolders = List.of();
+
+    /** The file's shards on the relays; null unless it has a holder or can be decoded. */
+    public @Nullable Codeword codeword;
+
+    /** The holders that readers have been told about. */
+    public @Nullable WorkerState primaryHolder;
+
+    public @Nullable WorkerState alternateHolder;
+
+    /** The number of tasks and uploads that wait for this partition in particular. */
+    public int demandCount;
+
+    /** Exceeds the stage's copy count if the holders so far cannot upload or serve it well. */
+    public byte minCopyCount;
+
+    Partition(StageRun stage, int index) {
+        this(stage, index, Positions.WHOLE_TASK, 0);
+    }
+
+    Partition(StageRun stage, int taskIndex, PositionRange range, long runId) {
+        this.stage = stage;
+        this.runId = runId;
+        index = taskIndex;
+        task = new Task(this, range);
+    }
+
+    /** Creates a piece or a run of {@code task}. */
+    Partition(Task task, PartitionInfo info) {
+        this.task = task;
+        stage = task.stage;
+        index = task.index;
+        runId = info.getKey().getRunId();
+        hasResult = true;
+        digest = info.getDigest();
+        recordCount = info.getRecordCount();
+        rawBytes = info.getRawBytes();
+        storedBytes = info.getStoredBytes();
+        computeMicros = info.getComputeMicros();
+        sideOutput = info.hasSideOutput() ? info.getSideOutput() : null;
+    }
+
+    /** Returns the number of workers without a notice that should hold this file. */
+    public int getTargetCopyCount() {
+        // Shards that cannot be decoded protect nothing, so a second whole copy replaces them.
+        boolean lacksShards =
+                codeword != null && codeword.isSendingExhausted && !codeword.isDecodable();
+        return Math.max(minCopyCount, stage.copies.getHolderTarget(lacksShards));
+    }
+
+    public PartitionKey createKey() {
+        return PartitionKey.newBuilder()
+                .setJobId(stage.job.id)
+                .setStageIndex(stage.index)
+                .setPartitionIndex(task.index)
+                .setRunId(runId)
+                .build();
+    }
+
+    public Transfer.Builder createTransfer(long transferId, TransferKind kind) {
+        Transfer.Builder transfer =
+                Transfer.newBuilder()
+                        .setTransferId(transferId)
+                        .setKind(kind)
+                        .setKey(createKey())
+                        .setDigest(digest)
+                        .setBucketSampleStride(stage.layout.getBucketSampleStride());
+        if (kind == TransferKind.TRANSFER_KIND_RESTORE) {
+            transfer.setObjectUri(
+                    stage.job.reuse.findObjectUri(this, isCheckpointed() ? objectId : storeCopyId));
+        }
+        return sideOutput == null ? transfer : transfer.setSideOutput(sideOutput);
+    }
+
+    /**
+     * Returns whether {@code file} cannot be a first result, because it lacks its counts. It is a
+     * copy from after a completion of the stage that a leader change or a recovery has undone.
+     */
+    public boolean needsSideOutputOf(PartitionInfo file) {
+        return !hasResult
+                && !file.hasSideOutput()
+                && SideOutputs.isUsedBy(stage.job.submission.getGraph());
+    }
+
+    public boolean isAvailable() {
+        return stage.isSink() ? objectId != 0 : isOnWorkers();
+    }
+
+    final boolean isOnWorkers() {
+        return !holders.isEmpty() || (codeword != null && codeword.isDecodable());
+    }
+
+    /** Returns false once runs have replaced this partition, or a piece has been discarded. */
+    public boolean isCurrent() {
+        return stage.partitions.get(index) == this;
+    }
+
+    void renumber(int newIndex) {
+        index = newIndex;
+    }
+
+    public boolean isRequired() {
+        return !hasResult || demandCount > 0 || stage.lineage.wideDemandCount > 0;
+    }
+
+    public boolean mustBeComputed() {
+        return isRequired() && !isAvailable() && !isRestorable();
+    }
+
+    public boolean isRestorable() {
+        return !isSampled && (isCheckpointed() || hasStoreCopy());
+    }
+
+    /** The release of a stage's checkpoint also deletes its store copies. */
+    public boolean hasStoreCopy() {
+        return storeCopyId != 0 && stage.checkpoint.state != CheckpointState.RELEASED;
+    }
+
+    public boolean isCheckpointed() {
+        return stage.checkpoint.state == CheckpointState.SAVED && objectId != 0;
+    }
+
+    /** Returns the number of holders that are healthy and have no revocation notice. */
+    public int countSafeHolders() {
+        int safeCount = 0;
+        for (int holderIndex = 0; holderIndex < holders.size(); holderIndex++) {
+            WorkerState holder = holders.get(holderIndex);
+            safeCount += holder.isHealthy() && !holder.isDraining ? 1 : 0;
+        }
+        return safeCount;
+    }
+
+    /** Records {@code objectId} as the part file or the checkpoint object; 0 is none. */
+    public void recordObject(long objectId) {
+        this.objectId = objectId;
+    }
+
+    /** Forgets a checkpoint object that is corrupt or absent. */
+    public void discardObject() {
+        objectId = 0;
+    }
+
+    /** Changes {@link #demandCount}, and adds this partition to {@code changedPartitions}. */
+    public void addDemand(int demandChange, Queue<Partition> changedPartitions) {
+        demandCount += demandChange;
+        changedPartitions.add(this);
+    }
+}

@@ -1,0 +1,32 @@
+package io.spotline.scheduler.model;
+
+import io.spotline.protocol.message.StageReport;
+
+/** The figures of one stage that only {@code accounting} records replicate. */
+public final class StageCounters {
+    public int rebuiltCount;
+    public int restoredCount;
+
+    /** The fraction of its slot time in which the mean task waited for the store. */
+    public double storeWaitFraction;
+
+    public void recordRebuild() {
+        rebuiltCount++;
+    }
+
+    public void recordRestore() {
+        restoredCount++;
+    }
+
+    /** Adds one task's {@code fraction} to the mean, which then covers {@code taskCount} tasks. */
+    public void recordStoreWait(double fraction, int taskCount) {
+        storeWaitFraction += (fraction - storeWaitFraction) / Math.max(1, taskCount);
+    }
+
+    /** Continues from the {@code report} of an earlier leader. */
+    void inheritReport(StageReport report) {
+        storeWaitFraction = report.getStoreWaitShare();
+        rebuiltCount = report.getRebuiltTaskCount();
+        restoredCount = report.getRestoredTaskCount();
+    }
+}

@@ -1,0 +1,357 @@
+package io.spotline.scheduler.model;
+
+import io.spotline.plan.ConditionalStages;
+import io.spotline.plan.Positions;
+import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.PartitionKey;
+import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.SourceTask;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageCompleted;
+import io.spotline.protocol.message.StageLayout;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one stage of a running job. */
+public final class StageRun {
+    public final JobRun job;
+    public final int index;
+    public final Stage plan;
+
+    /** What each attempt occupies on its worker. */
+    public final Resources demand;
+
+    /** The size of the input that a source stage reads from the object store; 0 while unused. */
+    public long sourceBytes;
+
+    public final InputEdges inputEdges = new InputEdges(this);
+
+    /** In the order of their consumers. */
+    public final List<Edge> outputEdges = new ArrayList<>();
+
+    /** The producers that are not skipped, in the order of {@code plan.getInputsList()}. */
+    public final List<StageRun> inputs = new ArrayList<>();
+
+    /** The consumer of each of {@link #outputEdges}. */
+    public final List<StageRun> consumers = new ArrayList<>();
+
+    /** The number of stages on the longest path to a sink. */
+    public int depth;
+
+    /** Whether an attempt has shown that the tasks must run undivided. */
+    public boolean isDivisionForbidden;
+
+    // Empty until the stage is resolved.
+    public StageLayout layout = StageLayout.getDefaultInstance();
+
+    /** One per task until the stage completes, and then one per run of a task that has runs. */
+    public List<Partition> partitions = List.of();
+
+    public List<Task> tasksByRank = List.of();
+
+    /** The index of each task's first partition; null unless the stage has completed with runs. */
+    private int @Nullable [] firstIndexesByTask;
+
+    public final StageProgress progress = new StageProgress();
+    public final StageResults results = new StageResults(this);
+    public final StageCounters counters = new StageCounters();
+    public final StageLineage lineage = new StageLineage();
+    public final StageCheckpoint checkpoint = new StageCheckpoint();
+    public final StageCopies copies = new StageCopies();
+    public final StageRisk risk = new StageRisk();
+
+    public final Set<Attempt> attempts = new LinkedHashSet<>();
+    public final LocalityDelay localityDelay = new LocalityDelay(this);
+
+    StageRun(JobRun job, int index, Stage plan) {
+        this.job = job;
+        this.index = index;
+        this.plan = plan;
+        demand = Resources.fromMessage(plan.getCommandResources());
+        sourceBytes = isUnused() ? 0 : sumSourceBytes();
+    }
+
+    private long sumSourceBytes() {
+        return plan.getSource().getTasksList().stream().mapToLong(StageRun::sumSplitBytes).sum();
+    }
+
+    /** Returns whether the stage is conditional, and is skipped or may still be. */
+    public boolean isUnused() {
+        return !isResolved() && ConditionalStages.isConditional(plan);
+    }
+
+    /** Returns whether the stage's condition is complete and does not hold. */
+    public boolean isSkippable() {
+        if (!ConditionalStages.isConditional(plan)) {
+            return false;
+        }
+        StageRun table = job.stages.get(plan.getInputsList().getLast().getStageIndex());
+        return table.progress.isCompletionProposed
+                && ConditionalStages.isSkipped(plan, table.results.rawBytes);
+    }
+
+    /** Removes a skipped stage from its neighbors, so that no policy or estimate sees it. */
+    public void disconnectStage() {
+        for (StageRun input : inputs) {
+            input.consumers.removeIf(this::equals);
+            input.outputEdges.removeIf(edge -> edge.consumer == this);
+        }
+        consumers.forEach(consumer -> consumer.inputs.removeIf(this::equals));
+        inputs.clear();
+        consumers.clear();
+        outputEdges.clear();
+    }
+
+    /** Adds the edge for the next element of {@code plan.getInputsList()}. */
+    void connectInput(StageRun producer, InputKind kind) {
+        producer.outputEdges.add(inputEdges.addEdge(producer, kind));
+        producer.consumers.add(this);
+        inputs.add(producer);
+    }
+
+    /** Creates the tasks and partitions of {@code layout}. All inputs must be complete. */
+    public void resolveLayout(StageLayout layout) {
+        this.layout = layout;
+        inputEdges.fixShapes();
+        partitions =
+                IntStream.range(0, layout.getTaskCount())
+                        .mapToObj(partitionIndex -> new Partition(this, partitionIndex))
+                        .toList();
+        Stream<Task> tasks = partitions.stream().map(partition -> partition.task);
+        if (plan.hasSource()) {
+            // The largest tasks run first, which shortens the stage's tail.
+            tasks =
+                    tasks.sorted(
+                            Comparator.comparingLong(
+                                    task ->
+                                            -plan.getSource()
+                                                    .getTasks(task.index)
+                                                    .getEstimatedBytes()));
+        }
+        tasksByRank = tasks.toList();
+        for (int rank = 0; rank < tasksByRank.size(); rank++) {
+            tasksByRank.get(rank).setRank(rank);
+        }
+        if (ConditionalStages.isConditional(plan)) {
+            sourceBytes = sumSourceBytes();
+            job.updateUsedStages();
+        }
+    }
+
+    /** Replaces the partition of each task that has runs in {@code record} by one per run. */
+    public void createRunPartitions(StageCompleted record) {
+        int rowCount = record.getTaskIndexesCount();
+        List<Partition> rows = new ArrayList<>(rowCount);
+        int[] firstIndexes = new int[partitions.size() + 1];
+        for (int row = 0; row < rowCount; row++) {
+            int taskIndex = record.getTaskIndexes(row);
+            boolean isLast = row + 1 == rowCount || record.getTaskIndexes(row + 1) != taskIndex;
+            PositionRange range =
+                    Positions.createRange(
+                            record.getFirstPositions(row),
+                            isLast ? Positions.END : record.getFirstPositions(row + 1));
+            Partition partition =
+                    range.equals(Positions.WHOLE_TASK)
+                            ? partitions.get(taskIndex)
+                            : new Partition(this, taskIndex, range, record.getDigests(row));
+            partition.renumber(row);
+            partition.task.setRank(row);
+            rows.add(partition);
+            firstIndexes[taskIndex + 1] = row + 1;
+        }
+        firstIndexesByTask = firstIndexes;
+        partitions = List.copyOf(rows);
+        tasksByRank = rows.stream().map(partition -> partition.task).toList();
+        lineage.missingIndexes.clear();
+        lineage.runnableRanks.clear();
+        lineage.restorableIndexes.clear();
+    }
+
+    public boolean hasRunPartitions() {
+        return firstIndexesByTask != null;
+    }
+
+    /** Returns whether a file with {@code key} is a piece of its task's division. */
+    public boolean isPiece(PartitionKey key) {
+        return key.getPieceId() != 0 || (key.getRunId() != 0 && !progress.isCompletionProposed);
+    }
+
+    /**
+     * Returns the partition with these ids or, until the stage completes, that of the run's task.
+     */
+    public @Nullable Partition findPartition(int taskIndex, long runId) {
+        if (taskIndex < 0 || taskIndex >= layout.getTaskCount()) {
+            return null;
+        }
+        if (firstIndexesByTask == null) {
+            return runId == 0 || !progress.isCompletionProposed ? partitions.get(taskIndex) : null;
+        }
+        for (int row = firstIndexesByTask[taskIndex];
+                row < firstIndexesByTask[taskIndex + 1];
+                row++) {
+            if (partitions.get(row).runId == runId) {
+                return partitions.get(row);
+            }
+        }
+        return null;
+    }
+
+    /** Returns the partition or the run of task {@code taskIndex} that has {@code digest}. */
+    public @Nullable Partition findFile(int taskIndex, long digest) {
+        Partition partition = findPartition(taskIndex, 0);
+        if (partition == null) {
+            return findPartition(taskIndex, digest);
+        }
+        if (partition.hasResult) {
+            return partition.digest == digest ? partition : null;
+        }
+        Division division = partition.task.division;
+        return division == null ? null : division.findPiece(digest);
+    }
+
+    /** Returns the partitions, and the runs of divided tasks. */
+    public Stream<Partition> streamFiles() {
+        return partitions.stream()
+                .flatMap(
+                        partition ->
+                                partition.task.division == null
+                                        ? Stream.of(partition)
+                                        : Stream.concat(
+                                                Stream.of(partition),
+                                                partition.task.division.getPieces().stream()
+                                                        .filter(Piece::isRun)));
+    }
+
+    public static long sumSplitBytes(SourceTask task) {
+        return task.getSplitsList().stream()
+                .mapToLong(split -> split.getEndOffset() - split.getStartOffset())
+                .sum();
+    }
+
+    /** Counts the time of an attempt as recomputed, for each of its slots. */
+    public void addRecomputedMicros(long attemptMicros) {
+        job.addRecomputedMicros(demand.coreCount() * attemptMicros);
+    }
+
+    public void addPieceMicros(long attemptMicros) {
+        job.addPieceMicros(demand.coreCount() * attemptMicros);
+    }
+
+    public boolean isResolved() {
+        return !partitions.isEmpty();
+    }
+
+    public boolean isSink() {
+        return plan.getOutputKind() == OutputKind.OUTPUT_KIND_SINK;
+    }
+
+    /** Returns whether the stage's inputs stay in use until the job ends, for a later job. */
+    public boolean keepsInputs() {
+        return (isSink() || plan.getStartsFileOutput())
+                && job.submission.getOptions().getRetainsCompleted();
+    }
+
+    /** Returns whether the stage's tasks read or write the object store. */
+    public boolean usesStore() {
+        return isSink() || plan.getWritesSegments() || !plan.getSource().getGlob().isEmpty();
+    }
+
+    /** Returns whether a task uses the store, or may find the job's jar only there. */
+    public boolean needsStoreAccess() {
+        return usesStore() || job.findJarHolder() == null;
+    }
+
+    /** Returns whether several attempts may share one of the stage's tasks. */
+    public boolean isDivisible() {
+        return plan.getDivision() != DivisionKind.DIVISION_KIND_NONE
+                && !isDivisionForbidden
+                && !job.submission.getDefinition().getVerifyDeterminism();
+    }
+
+    /** Returns whether an attempt with extracts needs no other input. */
+    public boolean readsOnlyExtracts() {
+        return plan.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY
+                && !inputEdges.hasSideInput();
+    }
+
+    public boolean isCompleted() {
+        return progress.isCompleted;
+    }
+
+    /** Returns whether first runs of tasks still have to read this stage. */
+    public boolean isFrontier() {
+        return progress.completedConsumerCount < consumers.size();
+    }
+
+    /** Returns whether a first run or a rebuild could still read this stage. */
+    public boolean isRetained() {
+        return lineage.releasedConsumerCount < consumers.size();
+    }
+
+    /** Returns whether a first run, a rebuild or a restore of this stage is due. */
+    public boolean hasPendingWork() {
+        return isCompleted()
+                ? inputEdges.hasDemandingTask()
+                        || !lineage.restorableIndexes.isEmpty()
+                        || checkpoint.restoreCount > 0
+                        || !attempts.isEmpty()
+                : isResolved() || (progress.isResolutionProposed && !progress.isCompletionProposed);
+    }
+
+    /** Returns whether the stage's tasks must not be leased now. */
+    public boolean isSuspended() {
+        return checkpoint.inheritedCopyCount > 0 || isYieldingDisks();
+    }
+
+    /** Returns whether the stage may neither run nor be restored, for lack of disk space. */
+    public boolean isYieldingDisks() {
+        StageRun firstStage = job.diskSchedule.firstStage;
+        return firstStage != null && job.diskSchedule.order.compare(firstStage, this) < 0;
+    }
+
+    /** Returns whether workers hold partitions of this stage only for its pending checkpoint. */
+    public boolean isKeptOnlyForUpload() {
+        return checkpoint.state == CheckpointState.PENDING
+                && !isFrontier()
+                && partitions.stream()
+                        .anyMatch(
+                                partition ->
+                                        partition.objectId == 0 && !partition.holders.isEmpty());
+    }
+
+    /** Returns whether tasks of this stage wait for the rebuild or the restore of a whole input. */
+    public boolean isBehindRebuild() {
+        return inputEdges.hasDemandingTask() && inputEdges.blocksAllTasks();
+    }
+
+    /**
+     * Returns whether at least two earlier levels must be rebuilt before this stage can be. Nothing
+     * reads it until then, and a lost file adds no level to the rebuild.
+     */
+    public boolean isBehindDeepRebuild() {
+        return isBehindRebuild() && inputs.stream().anyMatch(StageRun::isBehindRebuild);
+    }
+
+    /** Returns whether a task of a consumer is running or waits to be leased. */
+    public boolean hasActiveReader() {
+        for (StageRun consumer : consumers) {
+            if (consumer.inputEdges.hasDemandingTask() || !consumer.attempts.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public String toString() {
+        return "stage " + index + " (" + plan.getName() + ")";
+    }
+}

@@ -1,0 +1,74 @@
+package io.spotline.scheduler.model;
+
+import io.spotline.protocol.SideOutputs;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.SideOutput;
+import io.spotline.protocol.message.StageCompleted;
+import io.spotline.protocol.message.StageReport;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counters and rejected records of one stage: of its results so far, and then of its record.
+ */
+public final class StageSideOutput {
+    private final StageRun stage;
+    private final Map<String, Long> counters = new TreeMap<>();
+    private int rejectedRecordCount;
+    private @Nullable SideOutput total;
+
+    StageSideOutput(StageRun stage) {
+        this.stage = stage;
+    }
+
+    /** Adds the side output of {@code file}, or subtracts it if {@code sign} is -1. */
+    void addFile(Partition file, int sign) {
+        if (total == null && file.sideOutput != null) {
+            addValues(file.sideOutput, sign);
+        }
+    }
+
+    private void addValues(SideOutput values, int sign) {
+        values.getCountersMap()
+                .forEach((name, value) -> counters.merge(name, sign * value, Long::sum));
+        addRejectedRecordCount(sign * values.getRejectedRecordsCount());
+    }
+
+    private void addRejectedRecordCount(int count) {
+        rejectedRecordCount += count;
+        stage.job.rejectedRecordCount += count;
+    }
+
+    /** Replaces the values by those of {@code record}, which no later result changes. */
+    public void adoptTotal(StageCompleted record) {
+        total = record.getSideOutput();
+        counters.clear();
+        addRejectedRecordCount(-rejectedRecordCount);
+        addValues(total, 1);
+    }
+
+    /** Returns the sum over the tasks that have a result. */
+    public SideOutput sumResults() {
+        return total != null
+                ? total
+                : SideOutputs.sumParts(
+                        stage.results.listFiles().stream()
+                                .map(file -> file.sideOutput)
+                                .filter(Objects::nonNull)
+                                .toList());
+    }
+
+    public void addToReports(StageReport.Builder stageReport, JobReport.Builder jobReport) {
+        stageReport.setRejectedRecordCount(rejectedRecordCount);
+        counters.forEach(
+                (name, value) -> {
+                    if (value != 0) {
+                        stageReport.putCounters(name, value);
+                        jobReport.putCounters(
+                                name, jobReport.getCountersOrDefault(name, 0) + value);
+                    }
+                });
+    }
+}

@@ -1,0 +1,12 @@
+package io.spotline.scheduler.model;
+
+/** The leader's verdict on a worker. Only a healthy worker gets new tasks and data. */
+public enum WorkerHealth {
+    HEALTHY,
+    /** Computes several times slower than other workers. Its data is copied to them. */
+    SLOW,
+    /** Has many more failed links than other workers. Its data is copied to them. */
+    BROKEN_LINKS,
+    /** Cannot exchange data with a peer on any route. Its data counts as lost. */
+    UNREACHABLE
+}

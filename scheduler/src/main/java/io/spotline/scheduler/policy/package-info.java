@@ -1,2 +1,0 @@
-/** The choice of copy counts and checkpoints. */
-package io.spotline.scheduler.policy;

@@ -1,0 +1,2 @@
+/** The choice of copy counts and checkpoints. */
+package io.spotline.scheduler.protection;

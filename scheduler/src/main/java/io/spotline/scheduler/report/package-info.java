@@ -1,2 +1,0 @@
-/** Billing, forecasts, stall reasons and the reports that users see. */
-package io.spotline.scheduler.report;

@@ -1,0 +1,258 @@
+package io.spotline.scheduler.reuse;
+
+import io.spotline.protocol.RetainedResults;
+import io.spotline.protocol.message.JobFiles;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.ReuseChecked;
+import io.spotline.protocol.message.StageResolved;
+import io.spotline.protocol.message.StageResult;
+import io.spotline.protocol.message.StageReuse;
+import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.model.ExpectedWorkers;
+import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.Outages;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.Partition;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.WorkerState;
+import io.spotline.scheduler.progress.JobProgress;
+import io.spotline.scheduler.progress.PartitionCatalog;
+import io.spotline.scheduler.transfer.CheckpointTransfers;
+import io.spotline.scheduler.transfer.StoreCopier;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Gives a resumed job its reused stages as completed ones, collects their files from the workers,
+ * and checks their programs and samples. From then on they are ordinary stages: a file that is
+ * absent is restored or rebuilt, and must have its digest.
+ */
+public final class StageReuser {
+    /** After the first worker's reply, the others are awaited for this long. */
+    private static final long REPLY_TIMEOUT_MICROS = 10_000_000;
+
+    private static final class Check {
+        final Set<WorkerState> repliedWorkers = new HashSet<>();
+        final BitSet confirmedStageIndexes = new BitSet();
+        final Set<Partition> pendingSamples = new LinkedHashSet<>();
+        final ReuseChecked.Builder record = ReuseChecked.newBuilder();
+        long deadlineMicros = Long.MAX_VALUE;
+    }
+
+    private final Map<JobRun, Check> checksByJob = new LinkedHashMap<>();
+    private final Map<Long, JobRun> jobsById;
+    private final Fleet fleet;
+    private final Lineage lineage;
+    private final JobProgress progress;
+    private final PartitionCatalog catalog;
+    private final CheckpointTransfers checkpoints;
+    private final StoreCopier storeCopier;
+    private final Outages outages;
+    private final ExpectedWorkers expectedWorkers;
+    private final Outbox outbox;
+
+    public StageReuser(
+            Map<Long, JobRun> jobsById,
+            Fleet fleet,
+            Lineage lineage,
+            JobProgress progress,
+            PartitionCatalog catalog,
+            CheckpointTransfers checkpoints,
+            StoreCopier storeCopier,
+            Outages outages,
+            ExpectedWorkers expectedWorkers,
+            Outbox outbox) {
+        this.outages = outages;
+        this.expectedWorkers = expectedWorkers;
+        this.jobsById = jobsById;
+        this.fleet = fleet;
+        this.lineage = lineage;
+        this.progress = progress;
+        this.catalog = catalog;
+        this.checkpoints = checkpoints;
+        this.storeCopier = storeCopier;
+        this.outbox = outbox;
+    }
+
+    /** Applies the results in the submission of {@code job} as if they were its own records. */
+    public void addJob(JobRun job) {
+        for (StageRun stage : job.stages) {
+            StageReuse reuse = job.reuse.getStage(stage.index);
+            StageResult result = reuse.getResult();
+            if (reuse.hasResult()) {
+                progress.applyResolution(
+                        job,
+                        StageResolved.newBuilder()
+                                .setStageIndex(stage.index)
+                                .setLayout(result.getLayout())
+                                .build(),
+                        job.submittedMicros);
+            }
+            if (result.hasCompletion()) {
+                progress.applyCompletion(job, result.getCompletion(), job.submittedMicros);
+            }
+            if (RetainedResults.isSaved(result)) {
+                checkpoints.adoptCheckpoint(stage, result.getStoredFiles().getObjectIdsList());
+            }
+        }
+        if (job.reuse.isAwaitingFiles) {
+            checksByJob.put(job, new Check());
+        }
+    }
+
+    public void applyFiles(WorkerState worker, JobFiles files) {
+        JobRun job = jobsById.get(files.getJobId());
+        if (job == null) {
+            return;
+        }
+        for (PartitionInfo info : files.getPartitionsList()) {
+            Partition partition = job.findPartition(info.getKey());
+            if (partition == null
+                    || partition.digest != info.getDigest()
+                    || partition.isSampled
+                    || worker.isUnreachable()) {
+                if (partition == null || !partition.holders.contains(worker)) {
+                    outbox.getMessage(worker).addDeletedPartitions(info.getKey());
+                }
+            } else {
+                catalog.acceptCopy(partition, worker);
+            }
+        }
+        Check check = checksByJob.get(job);
+        if (check == null) {
+            return;
+        }
+        check.repliedWorkers.add(worker);
+        check.deadlineMicros =
+                Math.min(check.deadlineMicros, outbox.getNowMicros() + REPLY_TIMEOUT_MICROS);
+        for (int row = 0; row < files.getProgramDigestsCount(); row++) {
+            int stageIndex = job.reuse.stageIndexes.get(row);
+            long digest = files.getProgramDigests(row);
+            if (digest == 0
+                    || job.reuse
+                            .getStage(stageIndex)
+                            .getResult()
+                            .getCompletion()
+                            .getProgramDigestsList()
+                            .contains(digest)) {
+                check.confirmedStageIndexes.set(stageIndex);
+            }
+        }
+    }
+
+    /** Call before the catalog gets {@code result}, which fails the job if its digest differs. */
+    public void observeResult(PartitionInfo result) {
+        JobRun job = checksByJob.isEmpty() ? null : jobsById.get(result.getKey().getJobId());
+        Check check = checksByJob.get(job);
+        Partition partition = job == null ? null : job.findPartition(result.getKey());
+        if (check != null
+                && partition != null
+                && partition.isSampled
+                && result.getKey().getPieceId() == 0
+                && result.getDigest() == partition.digest) {
+            check.pendingSamples.remove(partition);
+            check.record
+                    .addStageIndexes(partition.stage.index)
+                    .addTaskIndexes(partition.task.index);
+            partition.isSampled = false;
+            lineage.addDemand(partition, -1);
+        }
+    }
+
+    public void applyCheck(JobRun job, ReuseChecked record) {
+        job.reuse.isUnchecked = false;
+        for (int row = 0; row < record.getStageIndexesCount(); row++) {
+            job.reuse.sampledTaskIndexesByStage.put(
+                    record.getStageIndexes(row), record.getTaskIndexes(row));
+        }
+    }
+
+    /** Starts the jobs whose files have been reported, and proposes the end of their checks. */
+    public void advanceChecks() {
+        checksByJob.entrySet().removeIf(entry -> advanceCheck(entry.getKey(), entry.getValue()));
+    }
+
+    /** Returns whether the check has ended. */
+    private boolean advanceCheck(JobRun job, Check check) {
+        if (job.isEnding) {
+            // The leader can reject the commit, and the job then needs its files for the rebuild.
+            return false;
+        }
+        if (job.reuse.isAwaitingFiles) {
+            if (outbox.getNowMicros() < check.deadlineMicros
+                    && (check.repliedWorkers.isEmpty()
+                            || !check.repliedWorkers.containsAll(fleet.getWorkers()))) {
+                return false;
+            }
+            job.reuse.stallReason = describeAwaitedProgram(job, check);
+            if (!job.reuse.stallReason.isEmpty()) {
+                check.deadlineMicros = outbox.getNowMicros() + REPLY_TIMEOUT_MICROS;
+                return false;
+            }
+            startJob(job, check);
+        }
+        // A copy that was on its way must not take the place of the rebuild.
+        check.pendingSamples.forEach(catalog::deleteFile);
+        lineage.propagateChanges();
+        if (check.pendingSamples.isEmpty() && job.reuse.isUnchecked && !job.isEnding) {
+            applyCheck(job, check.record.build());
+            outbox.proposeRecord(job.id, MetadataRecord.newBuilder().setReuseChecked(check.record));
+        }
+        return check.pendingSamples.isEmpty();
+    }
+
+    /** Returns "" unless a stage's programs differ on all workers so far, and others may follow. */
+    private String describeAwaitedProgram(JobRun job, Check check) {
+        boolean expectsWorkers =
+                outages.affectsJob(job)
+                        || expectedWorkers.isMissingWorkerSince(outbox.getNowMicros());
+        if (!job.reuse.isUnchecked || !expectsWorkers) {
+            return "";
+        }
+        return job.reuse.stageIndexes.stream()
+                .filter(index -> !check.confirmedStageIndexes.get(index))
+                .findFirst()
+                .map(
+                        index ->
+                                "no registered worker has the unchanged programs and files of the reused "
+                                        + job.stages.get(index))
+                .orElse("");
+    }
+
+    private void startJob(JobRun job, Check check) {
+        job.reuse.isAwaitingFiles = false;
+        for (int stageIndex : job.reuse.stageIndexes) {
+            StageRun stage = job.stages.get(stageIndex);
+            StageResult result = job.reuse.getStage(stageIndex).getResult();
+            if (result.getStoredFiles().getObjectIdsCount() > 0
+                    && !RetainedResults.isSaved(result)) {
+                for (Partition partition : stage.partitions) {
+                    storeCopier.adoptCopy(
+                            partition, result.getStoredFiles().getObjectIds(partition.index));
+                }
+            }
+            if (job.reuse.isUnchecked && !check.confirmedStageIndexes.get(stageIndex)) {
+                progress.failStaleReuse(
+                        stage,
+                        "a program, file or variable that it uses has changed on the workers");
+            }
+        }
+        if (job.reuse.isUnchecked) {
+            for (Partition partition : ReuseSamples.chooseSamples(job)) {
+                check.pendingSamples.add(partition);
+                partition.isSampled = true;
+                lineage.addDemand(partition, 1);
+            }
+        }
+    }
+
+    public void removeJob(JobRun job) {
+        checksByJob.remove(job);
+    }
+}

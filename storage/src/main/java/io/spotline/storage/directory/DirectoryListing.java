@@ -1,0 +1,133 @@
+package io.spotline.storage.directory;
+
+import io.spotline.storage.object.ListPage;
+import io.spotline.storage.object.LocalFiles;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.StorageUris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+
+/** Lists a directory tree in the order and with the paging of S3. Follows symbolic links. */
+public final class DirectoryListing {
+    /** Files with this name prefix are being written, and are not listed. */
+    static final String TEMPORARY_PREFIX = ".spotline-tmp-";
+
+    private DirectoryListing() {}
+
+    /**
+     * Returns up to {@code maxCount} entries whose file URIs start with {@code prefix} and sort
+     * after {@code startAfter}. The page's token is the URI of its last entry. If the listed
+     * directory vanishes meanwhile, as by an unmount, the page starts again instead of omitting
+     * some entries.
+     */
+    public static ListPage listPage(
+            String prefix, boolean recursive, String startAfter, int maxCount) throws IOException {
+        // A directory sorts as "name/". It is queued as "name", which sorts earlier, and queued
+        // again once its type is known, so that only the entries of this page need a stat call.
+        PriorityQueue<String> pendingUris = new PriorityQueue<>(StorageUris.NAME_ORDER);
+        String rootUri = prefix.substring(0, prefix.lastIndexOf('/') + 1);
+        Optional<DirectoryIdentity> root =
+                DirectoryIdentity.findIdentity(StorageUris.getPath(rootUri));
+        Map<Path, DirectoryIdentity> subdirectories = new HashMap<>();
+        Set<String> undecodableUris = new HashSet<>();
+        addChildren(rootUri, prefix, startAfter, pendingUris, undecodableUris);
+        List<ObjectInfo> objects = new ArrayList<>();
+        List<String> directoryUris = new ArrayList<>();
+        String lastUri = startAfter;
+        while (!pendingUris.isEmpty()) {
+            if (objects.size() + directoryUris.size() >= maxCount) {
+                return new ListPage(objects, directoryUris, lastUri);
+            }
+            String uri = pendingUris.remove();
+            Path path = StorageUris.getPath(uri);
+            boolean isAfterStart = StorageUris.NAME_ORDER.compare(uri, startAfter) > 0;
+            if (uri.endsWith("/")) {
+                if (recursive && !isLinkCycle(path)) {
+                    addChildren(uri, prefix, startAfter, pendingUris, undecodableUris);
+                    checkNestedVolume(path, subdirectories);
+                } else if (!recursive && isAfterStart) {
+                    directoryUris.add(uri);
+                    lastUri = uri;
+                }
+                if (recursive && root.filter(DirectoryIdentity::hasChanged).isPresent()) {
+                    return listPage(prefix, recursive, startAfter, maxCount);
+                }
+                continue;
+            }
+            Optional<ObjectInfo> file = LocalFiles.findFile(path);
+            Optional<DirectoryIdentity> directory =
+                    file.isPresent() ? Optional.empty() : DirectoryIdentity.findIdentity(path);
+            if (directory.isPresent()) {
+                subdirectories.put(path, directory.get());
+                pendingUris.add(uri + "/");
+            } else if (isAfterStart && file.isPresent()) {
+                objects.add(new ObjectInfo(uri, file.get().length(), file.get().etag()));
+                lastUri = uri;
+            } else if (isAfterStart
+                    && (undecodableUris.contains(uri)
+                            || Files.exists(path, LinkOption.NOFOLLOW_LINKS))) {
+                objects.add(new ObjectInfo(uri, 0, ""));
+                lastUri = uri;
+            } else if (file.isEmpty() && root.filter(DirectoryIdentity::hasChanged).isPresent()) {
+                return listPage(prefix, recursive, startAfter, maxCount);
+            } else if (file.isEmpty()) {
+                checkNestedVolume(path, subdirectories);
+            }
+        }
+        return new ListPage(objects, directoryUris, null);
+    }
+
+    /** An unmount uncovers a directory on another device, unlike a deletion. */
+    private static void checkNestedVolume(Path path, Map<Path, DirectoryIdentity> subdirectories)
+            throws DirectoryIdentity.ChangedException {
+        DirectoryIdentity ancestor = subdirectories.get(LocalFiles.findExistingAncestor(path));
+        if (ancestor != null && ancestor.hasAnotherDevice()) {
+            throw new DirectoryIdentity.ChangedException(ancestor.directory());
+        }
+    }
+
+    private static void addChildren(
+            String directoryUri,
+            String prefix,
+            String startAfter,
+            PriorityQueue<String> uris,
+            Set<String> undecodableUris)
+            throws IOException {
+        for (Path child : LocalFiles.listChildren(StorageUris.getPath(directoryUri))) {
+            String name = StorageUris.getFileName(child.toString());
+            String uri = directoryUri + name;
+            boolean canFollowStart =
+                    StorageUris.NAME_ORDER.compare(uri + "/", startAfter) > 0
+                            || startAfter.startsWith(uri + "/");
+            if (canFollowStart && uri.startsWith(prefix) && !name.startsWith(TEMPORARY_PREFIX)) {
+                uris.add(uri);
+                if (!child.equals(child.resolveSibling(name))) {
+                    undecodableUris.add(uri);
+                }
+            }
+        }
+    }
+
+    private static boolean isLinkCycle(Path directory) throws IOException {
+        if (!Files.isSymbolicLink(directory)) {
+            return false;
+        }
+        Path target = directory.toRealPath();
+        for (Path path = directory.getParent(); path != null; path = path.getParent()) {
+            if (path.toRealPath().startsWith(target)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

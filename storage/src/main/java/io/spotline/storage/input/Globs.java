@@ -1,0 +1,532 @@
+package io.spotline.storage.input;
+
+import io.spotline.storage.directory.DirectoryIdentity;
+import io.spotline.storage.directory.DirectoryObjectStore;
+import io.spotline.storage.directory.LocalInputs;
+import io.spotline.storage.manifest.OutputLayout;
+import io.spotline.storage.manifest.OutputManifest;
+import io.spotline.storage.object.GlobPattern;
+import io.spotline.storage.object.IndexFiles;
+import io.spotline.storage.object.InputNames;
+import io.spotline.storage.object.ListPage;
+import io.spotline.storage.object.LocalFiles;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectNotFoundException;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.StoreAccessDeniedException;
+import io.spotline.storage.output.DestinationClaim;
+import io.spotline.storage.output.ListedOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Expands globs to pinned objects.
+ *
+ * <p>{@code *}, {@code ?} and {@code [a-z]} match within a name, {@code **} matches across
+ * directories, <code>{a,b}</code> gives alternatives, and a backslash escapes a character. No
+ * wildcard matches the leading {@code .} of a name, a marker or a temporary file. A matched
+ * directory stands for the files in it. A committed output appears with the paths that its manifest
+ * lists.
+ *
+ * <p>A glob that would leave out a file that may be data is refused.
+ */
+public final class Globs {
+    /** Real and manifest-listed entries. A key of {@code objects} is the URI that globs match. */
+    private record Listing(
+            SortedMap<String, ObjectInfo> objects, SortedSet<String> directoryUris) {}
+
+    private final ObjectStore store;
+    private final DeniedManifests deniedManifests;
+    private final PlainDirectories plainDirectories;
+    private final SortedMap<String, ObjectInfo> matches = new TreeMap<>(StorageUris.NAME_ORDER);
+    // Files that may be data, and that the glob does not select unless they are in matches too.
+    private final SortedMap<String, String> omissionCausesByUri = new TreeMap<>();
+    private final Map<String, Optional<OutputManifest>> manifestsByOutputUri = new HashMap<>();
+    private final Map<String, ListedOutput> listedOutputsByUri = new HashMap<>();
+    // Objects in the directories of a committed output that its manifest does not list.
+    private final Set<String> unlistedUris = new HashSet<>();
+    private final SortedSet<String> unlistedMatchUris = new TreeSet<>();
+    private final Set<String> listedUris = new HashSet<>();
+    private final Map<String, IOException> errorsByUri = new HashMap<>();
+    // The last local directory that existed at the start of its listing.
+    private Optional<DirectoryIdentity> listedDirectory = Optional.empty();
+    // The state of the current alternative.
+    private InputNames names = new InputNames("");
+    private boolean hasMatch;
+    private GlobPattern wholePattern = GlobPattern.compileGlob("");
+
+    private Globs(ObjectStore store, PlainDirectories plainDirectories) {
+        this.plainDirectories = plainDirectories;
+        this.store = store;
+        deniedManifests = new DeniedManifests(store);
+    }
+
+    /**
+     * Returns the objects that match {@code glob}, each once and in name order; possibly none.
+     *
+     * @param glob an absolute URI, as from {@link StorageUris#resolveGlob}
+     * @throws IllegalArgumentException if {@code glob} is malformed or would omit a data file
+     * @throws ObjectNotFoundException if only some of its alternatives exist
+     */
+    public static List<ObjectInfo> expandGlob(ObjectStore store, String glob) throws IOException {
+        return expandGlob(store, glob, new LocalInputs(store), new PlainDirectories(), _ -> {});
+    }
+
+    /**
+     * Pins local files with {@code localInputs}, and passes the URI of each S3 output around a
+     * match, with a final slash, to {@code outputListener}.
+     */
+    public static List<ObjectInfo> expandGlob(
+            ObjectStore store,
+            String glob,
+            LocalInputs localInputs,
+            PlainDirectories plainDirectories,
+            Consumer<String> outputListener)
+            throws IOException {
+        Globs expansion = new Globs(store, plainDirectories);
+        // Alternatives that differ only after a wildcard, as in *.{fq,fastq}, need one match in
+        // all.
+        Map<String, Boolean> hasMatchByPrefix = new LinkedHashMap<>();
+        try {
+            for (String alternative : GlobPattern.expandBraces(glob)) {
+                GlobPattern pattern = GlobPattern.compileGlob(alternative);
+                hasMatchByPrefix.merge(
+                        pattern.literalPrefix() + (pattern.isLiteral() ? "" : "*"),
+                        expansion.addAlternative(alternative),
+                        Boolean::logicalOr);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "glob=" + glob + " is invalid: " + e.getMessage(), e);
+        } catch (IOException e) {
+            // An automatic repetition would find an empty mount point, and omit its files.
+            if (Objects.requireNonNullElse(e.getCause(), e)
+                    instanceof DirectoryIdentity.ChangedException change) {
+                throw new IllegalArgumentException("glob=" + glob + ": " + change.getMessage(), e);
+            }
+            throw e;
+        }
+        expansion.checkUnlistedMatches(glob);
+        for (Map.Entry<String, String> omission : expansion.omissionCausesByUri.entrySet()) {
+            if (!expansion.matches.containsKey(omission.getKey())) {
+                throw new IllegalArgumentException(
+                        "glob=%s would skip %s, %s"
+                                .formatted(glob, omission.getKey(), omission.getValue()));
+            }
+        }
+        for (Map.Entry<String, Boolean> prefix : hasMatchByPrefix.entrySet()) {
+            if (!prefix.getValue() && !expansion.matches.isEmpty()) {
+                throw new ObjectNotFoundException(prefix.getKey(), null);
+            }
+        }
+        expansion.manifestsByOutputUri.forEach(
+                (uri, manifest) -> manifest.ifPresent(_ -> outputListener.accept(uri)));
+        List<ObjectInfo> objects = new ArrayList<>();
+
+        for (ObjectInfo object : expansion.matches.values()) {
+            IOException error = expansion.errorsByUri.get(object.logicalUri());
+            if (error != null) {
+                throw error;
+            }
+            LocalFiles.checkRegularFile(object);
+            ObjectInfo pinned =
+                    StorageUris.isS3Uri(object.uri())
+                            ? object
+                            : DirectoryObjectStore.runOperation(object.uri(), localInputs::pinFile);
+            objects.add(
+                    new ObjectInfo(
+                            pinned.uri(), pinned.length(), pinned.etag(), object.logicalUri()));
+        }
+        return List.copyOf(objects);
+    }
+
+    /** Users put derived files into a local output, which a glob may read apart from the output. */
+    private void checkUnlistedMatches(String glob) {
+        if (!unlistedMatchUris.isEmpty()
+                && (StorageUris.isS3Uri(unlistedMatchUris.first())
+                        || matches.keySet().stream().anyMatch(listedUris::contains))) {
+            throw new IllegalArgumentException(
+                    "glob=%s matches %s, which is inside a committed output whose manifest does not list it; move it away, or name it without a wildcard"
+                            .formatted(glob, unlistedMatchUris.first()));
+        }
+    }
+
+    /** Returns whether {@code glob}, which has no braces, matches a file. */
+    private boolean addAlternative(String glob) throws IOException {
+        names = new InputNames(glob);
+        hasMatch = false;
+        wholePattern = GlobPattern.compileGlob(glob);
+        if (StorageUris.isS3Uri(glob)) {
+            addMatches("s3://" + StorageUris.getBucket(glob) + "/", StorageUris.getKey(glob));
+        } else {
+            String path = StorageUris.getPath(glob).toString();
+            addMatches(
+                    "file:///",
+                    (glob.endsWith("/") ? StorageUris.joinUri(path, "") : path).substring(1));
+        }
+        return hasMatch;
+    }
+
+    /** Matches the first segment of {@code glob} in {@code directoryUri}, which ends in a slash. */
+    private void addMatches(String directoryUri, String glob) throws IOException {
+        if (glob.isEmpty()) {
+            addDirectory(directoryUri);
+            return;
+        }
+        String[] segments = glob.split("/", 2);
+        boolean isLastSegment = segments.length == 1;
+        GlobPattern pattern = GlobPattern.compileGlob(segments[0]);
+        String prefix = directoryUri + pattern.literalPrefix();
+        if (pattern.isRecursive()) {
+            addRecursiveMatches(directoryUri, glob);
+            return;
+        }
+        if (pattern.isLiteral() && !isLastSegment) {
+            recordDanglingLink(prefix);
+            addMatches(prefix + "/", segments[1]);
+            return;
+        }
+        Optional<ObjectInfo> object =
+                pattern.isLiteral() ? store.findObject(prefix) : Optional.empty();
+        if (object.isPresent()) {
+            Listing file =
+                    new Listing(new TreeMap<>(Map.of(prefix, object.get())), new TreeSet<>());
+            addEnclosingOutputs(directoryUri, prefix, /* recursive= */ false, file);
+            addFile(prefix, Objects.requireNonNull(file.objects().get(prefix)));
+            // On S3, an empty object can stand for the directory of the same name.
+            if (object.get().length() > 0 || !StorageUris.isS3Uri(prefix)) {
+                return;
+            }
+        }
+        Listing listing = listEntries(directoryUri, pattern);
+        for (Map.Entry<String, ObjectInfo> file : listing.objects().entrySet()) {
+            if (!pattern.matchesPath(file.getKey().substring(directoryUri.length()))) {
+                continue;
+            }
+            if (isLastSegment) {
+                addFile(file.getKey(), file.getValue());
+            } else if (!file.getValue().isRegularFile()
+                    && new UnresolvedEntries(directoryUri, glob).mayContainMatch(file.getKey())) {
+                recordUnresolvedEntry(file.getKey());
+            }
+        }
+        for (String uri : listing.directoryUris()) {
+            if (pattern.matchesPath(uri.substring(directoryUri.length(), uri.length() - 1))
+                    && names.classifyFile(uri, 1) != InputNames.Kind.AUXILIARY) {
+                addMatches(uri, isLastSegment ? "" : segments[1]);
+                // The link's volume can have been unmounted since the listing.
+                recordDanglingLink(uri.substring(0, uri.length() - 1));
+            }
+        }
+    }
+
+    private void addDirectory(String directoryUri) throws IOException {
+        GlobPattern anyName = GlobPattern.compileGlob("*");
+        Listing listing = listEntries(directoryUri, anyName);
+        listing.objects()
+                .forEach(
+                        (uri, object) -> {
+                            if (anyName.matchesPath(uri.substring(directoryUri.length()))) {
+                                addFile(uri, object);
+                            }
+                        });
+        GlobPattern anyPath = GlobPattern.compileGlob("**");
+        for (String subdirectoryUri : listing.directoryUris()) {
+            if (!subdirectoryUri.startsWith(".", directoryUri.length())
+                    && names.classifyFile(subdirectoryUri, 1) != InputNames.Kind.AUXILIARY) {
+                listEntries(subdirectoryUri, anyPath)
+                        .objects()
+                        .forEach(
+                                (uri, object) -> {
+                                    if (anyPath.matchesPath(uri.substring(directoryUri.length()))) {
+                                        recordNestedFile(uri, object);
+                                    }
+                                });
+            }
+        }
+    }
+
+    private void addRecursiveMatches(String directoryUri, String glob) throws IOException {
+        String directoryPrefix = glob.endsWith("/") ? glob : glob + "/";
+        GlobPattern file = GlobPattern.compileGlob(glob);
+        GlobPattern fileInDirectory = GlobPattern.compileGlob(directoryPrefix + "*");
+        GlobPattern nestedFile = GlobPattern.compileGlob(directoryPrefix + "**");
+        GlobPattern anyPath = GlobPattern.compileGlob("**");
+        for (Map.Entry<String, ObjectInfo> entry :
+                listEntries(directoryUri, file).objects().entrySet()) {
+            String uri = entry.getKey();
+            ObjectInfo object = entry.getValue();
+            String path = uri.substring(directoryUri.length());
+            if (file.matchesPath(path) || fileInDirectory.matchesPath(path)) {
+                addFile(uri, object);
+            } else if (nestedFile.matchesPath(path)) {
+                recordNestedFile(uri, object);
+            } else if (!object.isRegularFile()
+                    && anyPath.matchesPath(path)
+                    && new UnresolvedEntries(directoryUri, glob).mayContainMatch(uri)) {
+                recordUnresolvedEntry(uri);
+            }
+        }
+    }
+
+    private void recordDanglingLink(String uri) {
+        if (!StorageUris.isS3Uri(uri)
+                && UnresolvedEntries.isDanglingLink(StorageUris.getPath(uri))) {
+            recordUnresolvedEntry(uri);
+        }
+    }
+
+    /** The glob would continue below the local {@code uri} if that could be resolved. */
+    private void recordUnresolvedEntry(String uri) {
+        if (names.classifyFile(uri, 1) != InputNames.Kind.AUXILIARY) {
+            omissionCausesByUri.put(
+                    uri,
+                    "which may be a directory, and is a dangling link or has a name that is not UTF-8");
+        }
+    }
+
+    private void addFile(String uri, ObjectInfo object) {
+        switch (names.classifyFile(uri, object.length())) {
+            case DATA -> {
+                if (unlistedUris.contains(uri)
+                        && !(wholePattern.isLiteral()
+                                && wholePattern.literalPrefix().equals(uri))) {
+                    unlistedMatchUris.add(uri);
+                }
+                matches.put(uri, object);
+                hasMatch = true;
+            }
+            case AMBIGUOUS ->
+                    omissionCausesByUri.put(
+                            uri,
+                            "because a name in its path starts with '_'; write {*,_name} to read it, or [!_]* to exclude it");
+            case AUXILIARY -> {}
+        }
+    }
+
+    private void recordNestedFile(String uri, ObjectInfo object) {
+        if (names.classifyFile(uri, object.length()) != InputNames.Kind.AUXILIARY) {
+            omissionCausesByUri.put(
+                    uri,
+                    "which is in a subdirectory of a matched directory; write DIRECTORY/** to read every level, or match the files by name, as in DIRECTORY/*.txt");
+        }
+    }
+
+    private Listing listEntries(String directoryUri, GlobPattern pattern) throws IOException {
+        String prefix = directoryUri + pattern.literalPrefix();
+        checkListedDirectory();
+        if (!StorageUris.isS3Uri(directoryUri)) {
+            listedDirectory =
+                    DirectoryIdentity.findIdentity(StorageUris.getPath(directoryUri))
+                            .or(() -> listedDirectory);
+        }
+        ListPage page = store.listAllPages(prefix, pattern.isRecursive());
+        checkListedDirectory();
+        Listing listing = new Listing(new TreeMap<>(), new TreeSet<>(page.directoryUris()));
+        for (ObjectInfo object : page.objects()) {
+            // A key that ends in a slash marks a directory.
+            if (!object.uri().endsWith("/")) {
+                listing.objects().put(object.uri(), object);
+            }
+        }
+        if (pattern.literalPrefix().isEmpty()
+                && !listing.objects().containsKey(OutputLayout.getManifestUri(directoryUri))) {
+            // The listing would include a manifest, so no request for it is needed.
+            manifestsByOutputUri.putIfAbsent(directoryUri, Optional.empty());
+        }
+        for (String uri : listing.objects().keySet()) {
+            String parentUri = uri.substring(0, uri.lastIndexOf('/') + 1);
+            if (uri.equals(parentUri + DestinationClaim.NAME)
+                    && !listing.objects().containsKey(OutputLayout.getManifestUri(parentUri))) {
+                throw createUnfinishedExportException(parentUri);
+            }
+        }
+        addEnclosingOutputs(directoryUri, prefix, pattern.isRecursive(), listing);
+        for (ObjectInfo object : page.objects()) {
+            if (StorageUris.getFileName(object.uri()).equals(OutputLayout.MANIFEST_NAME)
+                    && !object.uri().equals(OutputLayout.getManifestUri(directoryUri))) {
+                String outputUri = object.uri().substring(0, object.uri().lastIndexOf('/') + 1);
+                addOutput(outputUri, "", outputUri, prefix, pattern.isRecursive(), listing);
+            }
+        }
+        Set<String> visitedUris = new HashSet<>(Set.of(directoryUri));
+        for (ObjectInfo object : page.objects()) {
+            String parentUri = object.uri().substring(0, object.uri().lastIndexOf('/') + 1);
+            if (visitedUris.add(parentUri)) {
+                addLinkedOutputs(parentUri, prefix, pattern.isRecursive(), listing);
+            }
+        }
+        return listing;
+    }
+
+    /** Without its volume, every directory of a glob would look empty. */
+    private void checkListedDirectory() throws IOException {
+        if (listedDirectory.isPresent()) {
+            listedDirectory.get().checkUnchanged();
+        }
+    }
+
+    /** Outputs can be nested, and can have real objects beside the files of their manifests. */
+    private void addEnclosingOutputs(
+            String directoryUri, String prefix, boolean recursive, Listing listing)
+            throws IOException {
+        addLinkedOutputs(directoryUri, prefix, recursive, listing);
+        addAncestorOutputs(directoryUri, directoryUri, prefix, recursive, listing);
+    }
+
+    /** A symbolic link in {@code directoryUri} can lead into an output, below its manifest. */
+    private void addLinkedOutputs(
+            String directoryUri, String prefix, boolean recursive, Listing listing)
+            throws IOException {
+        if (!StorageUris.isS3Uri(directoryUri)) {
+            String targetUri =
+                    StorageUris.joinUri(
+                            DirectoryObjectStore.runOperation(
+                                    directoryUri, _ -> StorageUris.resolveLinks(directoryUri)),
+                            "");
+            if (!targetUri.equals(directoryUri)) {
+                addAncestorOutputs(targetUri, directoryUri, prefix, recursive, listing);
+            }
+        }
+    }
+
+    /**
+     * Adds the outputs around {@code targetUri}, which the glob reaches as {@code directoryUri}.
+     */
+    private void addAncestorOutputs(
+            String targetUri,
+            String directoryUri,
+            String prefix,
+            boolean recursive,
+            Listing listing)
+            throws IOException {
+        for (int index = targetUri.length() - 1;
+                index > targetUri.indexOf("//") + 1;
+                index = targetUri.lastIndexOf('/', index - 1)) {
+            String outputUri = targetUri.substring(0, index + 1);
+            try {
+                findManifest(outputUri);
+            } catch (StoreAccessDeniedException e) {
+                if (!deniedManifests.recordDenial(outputUri, e)
+                        && deniedManifests.isListed(outputUri + DestinationClaim.NAME)) {
+                    throw createUnfinishedExportException(outputUri);
+                }
+                manifestsByOutputUri.put(outputUri, Optional.empty());
+            }
+            deniedManifests.checkDirectory(outputUri, targetUri.substring(index + 1), recursive);
+            addOutput(
+                    outputUri,
+                    targetUri.substring(index + 1),
+                    directoryUri,
+                    prefix,
+                    recursive,
+                    listing);
+        }
+    }
+
+    private Optional<OutputManifest> findManifest(String outputUri) throws IOException {
+        Optional<OutputManifest> manifest = manifestsByOutputUri.get(outputUri);
+        if (manifest == null) {
+            manifest =
+                    plainDirectories.reuseDirectory(outputUri)
+                            ? Optional.empty()
+                            : readManifest(outputUri);
+            manifestsByOutputUri.put(outputUri, manifest);
+        }
+        return manifest;
+    }
+
+    private Optional<OutputManifest> readManifest(String outputUri) throws IOException {
+        Optional<OutputManifest> manifest = OutputManifest.findManifest(store, outputUri);
+        if (manifest.isEmpty()) {
+            if (store.findObject(outputUri + DestinationClaim.NAME).isPresent()) {
+                throw createUnfinishedExportException(outputUri);
+            }
+            plainDirectories.addDirectory(outputUri);
+        }
+        return manifest;
+    }
+
+    private static IllegalArgumentException createUnfinishedExportException(String directoryUri) {
+        return new IllegalArgumentException(
+                directoryUri
+                        + " holds an unfinished export or upload; repeat that command, or delete its files including "
+                        + DestinationClaim.NAME);
+    }
+
+    /**
+     * Adds the files under {@code prefix} if {@code outputUri} is an output. The glob reaches its
+     * directory {@code basePath} as {@code baseUri}.
+     */
+    private void addOutput(
+            String outputUri,
+            String basePath,
+            String baseUri,
+            String prefix,
+            boolean recursive,
+            Listing listing)
+            throws IOException {
+        Optional<OutputManifest> manifest = findManifest(outputUri);
+        if (manifest.isEmpty()) {
+            return;
+        }
+        String pathPrefix =
+                basePath + prefix.substring(Math.min(prefix.length(), baseUri.length()));
+        ListedOutput output = listedOutputsByUri.get(outputUri);
+        if (output == null) {
+            output = new ListedOutput(store, outputUri, manifest.get());
+            listedOutputsByUri.put(outputUri, output);
+        }
+        Set<String> listedPaths = output.getPaths();
+        for (String name : manifest.get().outputs()) {
+            if (!basePath.isEmpty() && !basePath.startsWith(name + "/")) {
+                continue;
+            }
+            String directoryUri = basePath.isEmpty() ? baseUri + name + "/" : baseUri;
+            listing.objects().tailMap(directoryUri).keySet().stream()
+                    .takeWhile(uri -> uri.startsWith(directoryUri))
+                    .map(uri -> basePath + uri.substring(baseUri.length()))
+                    .filter(
+                            path ->
+                                    !listedPaths.contains(path)
+                                            && !IndexFiles.isIndexOfInput(path, listedPaths))
+                    .forEach(path -> unlistedUris.add(baseUri + path.substring(basePath.length())));
+        }
+        for (OutputManifest.Entry file : output.listFiles(pathPrefix)) {
+            String uri = baseUri + file.path().substring(basePath.length());
+            int slashIndex = recursive ? -1 : uri.indexOf('/', prefix.length());
+            if (slashIndex < 0) {
+                listedUris.add(uri);
+                listing.objects().put(uri, pinListedFile(output, file, uri));
+            } else {
+                listing.directoryUris().add(uri.substring(0, slashIndex + 1));
+            }
+        }
+    }
+
+    /** Defers the error for a damaged file until the glob has matched its {@code uri}. */
+    private ObjectInfo pinListedFile(ListedOutput output, OutputManifest.Entry file, String uri) {
+        try {
+            ObjectInfo object = output.pinFile(file);
+            String objectUri = file.object().equals(file.path()) ? uri : object.uri();
+            return new ObjectInfo(objectUri, object.length(), object.etag(), uri);
+        } catch (IOException e) {
+            errorsByUri.put(uri, e);
+            return new ObjectInfo(uri, file.length(), "damaged");
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Expands globs into the pinned objects that a job reads. */
+package io.spotline.storage.input;

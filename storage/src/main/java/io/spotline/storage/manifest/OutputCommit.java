@@ -1,0 +1,23 @@
+package io.spotline.storage.manifest;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The decision to publish exactly these part files at {@code outputUri}. */
+public record OutputCommit(String outputUri, long jobId, List<Output> outputs) {
+    /** One sink of the job. The index in {@code parts} is the partition index. */
+    public record Output(
+            String name, String fileSuffix, List<Part> parts, @Nullable TsvValues tsvValues) {
+        public Output(String name, String fileSuffix, List<Part> parts) {
+            this(name, fileSuffix, parts, null);
+        }
+    }
+
+    /** The committed attempt of a partition. {@code digest} is the XXH3-64 of the file's bytes. */
+    public record Part(long objectId, long length, long digest) {
+        public static Part describeContent(long objectId, byte[] content) {
+            return new Part(objectId, content.length, Hashing.xxh3_64().hashBytesToLong(content));
+        }
+    }
+}

@@ -1,0 +1,12 @@
+package io.spotline.storage.manifest;
+
+import io.spotline.storage.object.StorageException;
+
+/** An output that cannot be published because its manifest would be too large. */
+public final class OutputLimitException extends StorageException {
+    private static final long serialVersionUID = 1;
+
+    OutputLimitException(String uri, String message) {
+        super(uri, message, null);
+    }
+}

@@ -1,0 +1,63 @@
+package io.spotline.storage.object;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Decides by its path whether a file that a glob has matched is data. */
+public final class InputNames {
+    public enum Kind {
+        DATA,
+        /** A marker or a temporary file. */
+        AUXILIARY,
+        /** Has a leading underscore, with which Hadoop hides a name and a shell does not. */
+        AMBIGUOUS
+    }
+
+    private static final Pattern AUXILIARY_NAME =
+            Pattern.compile(
+                    "_(SUCCESS|FAILED|manifest\\.json|parts|temporary|te?mp|logs|metadata|common_metadata"
+                            + "|spark_metadata|delta_log|started_\\d+|committed_\\w+|_MACOSX)"
+                            + "|Thumbs\\.db|desktop\\.ini|~\\$.*"
+                            + "|.*(~|_\\$folder\\$|\\.(tmp|_COPYING_|partial|filepart|crdownload|inprogress))");
+
+    // The segments that select such names on purpose, as "_old" and "*.tmp" do.
+    private final List<GlobPattern> explicitPatterns;
+
+    /** The {@code glob} has no braces. */
+    public InputNames(String glob) {
+        this.explicitPatterns =
+                Arrays.stream(glob.split("/", -1))
+                        .filter(segment -> classifyName(segment.replace("\\", "")) != Kind.DATA)
+                        .map(GlobPattern::compileGlob)
+                        .toList();
+    }
+
+    public Kind classifyFile(String uri, long length) {
+        Kind fileKind = Kind.DATA;
+        for (String name : uri.split("/", -1)) {
+            Kind kind = classifyName(name);
+            if (kind == Kind.DATA
+                    || explicitPatterns.stream().anyMatch(pattern -> pattern.matchesPath(name))) {
+                continue;
+            }
+            if (kind == Kind.AUXILIARY || length == 0) {
+                return Kind.AUXILIARY;
+            }
+            fileKind = kind;
+        }
+        return fileKind;
+    }
+
+    public static boolean isAuxiliaryName(String name) {
+        return AUXILIARY_NAME.matcher(name).matches();
+    }
+
+    private static Kind classifyName(String name) {
+        if (isAuxiliaryName(name)) {
+            return Kind.AUXILIARY;
+        }
+        // "_key=value" is a partition directory.
+        return name.startsWith("_") && !name.contains("=") ? Kind.AMBIGUOUS : Kind.DATA;
+    }
+}

@@ -1,0 +1,193 @@
+package io.spotline.worker.attempt;
+
+import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.pipe.SideFileSource;
+import io.spotline.execution.task.OutputStore;
+import io.spotline.execution.task.RangeEnvironment;
+import io.spotline.execution.task.TaskEnvironment;
+import io.spotline.format.partition.Compression;
+import io.spotline.format.source.InputAnnotations;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.storage.object.StorageException;
+import io.spotline.worker.concurrent.Cancellation;
+import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.job.Outcome;
+import io.spotline.worker.job.TaskServices;
+import io.spotline.worker.job.WorkerJob;
+import io.spotline.worker.log.AttemptLog;
+import io.spotline.worker.process.JobActivity;
+import io.spotline.worker.shuffle.InputFetch;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** The compute phase of one attempt, which runs in a slot. */
+final class AttemptEnvironment implements TaskEnvironment {
+    private final TaskServices services;
+    private final WorkerJob job;
+    private final List<List<MemorySegment>> inputs;
+    private final List<int @Nullable []> taskIndexesByInput = new ArrayList<>();
+    private final Map<Integer, SideFileSource> sideFileSourcesByInputIndex;
+    private final SourceInput source;
+    private final Path outputFile;
+    private final Cancellation cancellation;
+    private final @Nullable RangeEnvironment range;
+    private final @Nullable AttemptLog log;
+    private final AtomicBoolean isActive = new AtomicBoolean();
+    private volatile @Nullable Path scratchDirectory;
+
+    AttemptEnvironment(
+            TaskServices services,
+            WorkerJob job,
+            List<InputFetch> fetches,
+            Map<Integer, SideFileSource> sideFileSourcesByInputIndex,
+            SourceInput source,
+            Path outputFile,
+            Cancellation cancellation,
+            @Nullable RangeEnvironment range,
+            @Nullable AttemptLog log) {
+        this.log = log;
+        this.range = range;
+        this.services = services;
+        inputs = fetches.stream().map(InputFetch::getSegments).toList();
+        fetches.forEach(fetch -> taskIndexesByInput.add(fetch.getSegmentTaskIndexes()));
+        this.job = job;
+        this.sideFileSourcesByInputIndex = sideFileSourcesByInputIndex;
+
+        this.source = source;
+        this.outputFile = outputFile;
+        this.cancellation = cancellation;
+    }
+
+    /** Runs {@code step}, which uses this environment, and cleans up after it. */
+    <T> T runStep(Outcome.Step<T> step) throws TaskFailedException, IOException {
+        try {
+            T result = step.runStep();
+            source.throwFailure();
+            return result;
+        } catch (TaskFailedException e) {
+            source.throwFailure();
+            if (e.getKind() == FailureKind.FAILURE_KIND_WORKER
+                    && e.getCause() instanceof StorageException failure) {
+                throw failure;
+            }
+            throw e;
+        } finally {
+            source.closeStreams();
+            if (scratchDirectory != null) {
+                DataDirectory.deleteTree(scratchDirectory);
+            }
+        }
+    }
+
+    /** Returns the command lines of the task's running commands. Blocks. */
+    List<String> listCommands() {
+        Path directory = scratchDirectory;
+        return directory == null ? List.of() : JobActivity.listCommands(directory);
+    }
+
+    long measureScratchDirectory() {
+        Path directory = scratchDirectory;
+        return directory == null ? 0 : DataDirectory.measureTree(directory);
+    }
+
+    @Override
+    public @Nullable RangeEnvironment getRangeEnvironment() {
+        return range;
+    }
+
+    @Override
+    public List<MemorySegment> getInputSegments(int inputIndex) {
+        return inputs.get(inputIndex);
+    }
+
+    @Override
+    public int @Nullable [] getSegmentTaskIndexes(int inputIndex) {
+        return taskIndexesByInput.get(inputIndex);
+    }
+
+    @Override
+    public InputStream openSource(InputSplit split, long offset) {
+        return source.openSource(split, offset);
+    }
+
+    @Override
+    public InputAnnotations getInputAnnotations() {
+        return source.getAnnotations();
+    }
+
+    @Override
+    public boolean isJobResumable() {
+        return !job.getDefinition().getRetainsNothing();
+    }
+
+    @Override
+    public long getMemoryBudgetBytes() {
+        return services.slots().getSlotMemoryBytes();
+    }
+
+    @Override
+    public synchronized Path getScratchDirectory() throws IOException {
+        if (scratchDirectory == null) {
+            scratchDirectory = Files.createDirectory(job.allocateScratchPath());
+        }
+        return scratchDirectory;
+    }
+
+    @Override
+    public @Nullable SideFileSource findSideFileSource(int inputIndex) {
+        return sideFileSourcesByInputIndex.get(inputIndex);
+    }
+
+    @Override
+    public OutputStream openLog(String source) {
+        return log == null ? OutputStream.nullOutputStream() : log.getStream(source);
+    }
+
+    @Override
+    public Path getOutputFile() {
+        return outputFile;
+    }
+
+    @Override
+    public Runnable reserveDiskBytes(long byteCount, Runnable evictor) throws IOException {
+        return services.fetchContext().partitions().reserveEvictableBytes(byteCount, evictor);
+    }
+
+    @Override
+    public OutputStore getOutputStore() {
+        return job.createOutputStore();
+    }
+
+    @Override
+    public Compression getCompression() {
+        return services.compression();
+    }
+
+    @Override
+    public boolean isCancelled() {
+        return cancellation.isCancelled();
+    }
+
+    @Override
+    public void recordActivity() {
+        // An unconditional store would take the cache line from a task whose flag shares it.
+        if (!isActive.getOpaque()) {
+            isActive.setOpaque(true);
+        }
+    }
+
+    /** Returns whether the task has consumed or emitted a record since the previous call. */
+    boolean pollActivity() {
+        return isActive.getAndSet(false);
+    }
+}

@@ -1,0 +1,195 @@
+package io.spotline.worker.attempt;
+
+import io.spotline.execution.division.AttemptDivider;
+import io.spotline.execution.loader.LoadedJob;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.ReleasedRange;
+import io.spotline.protocol.message.TaskSpec;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.worker.concurrent.Cancellation;
+import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.disk.PartitionId;
+import io.spotline.worker.disk.PartitionStore;
+import io.spotline.worker.job.Outcome;
+import io.spotline.worker.job.TaskFailures;
+import io.spotline.worker.job.TaskServices;
+import io.spotline.worker.job.WorkerJob;
+import io.spotline.worker.shuffle.InputFetch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the input of a running attempt a second time, beside its slot, to prepare a split. Confined
+ * to the worker loop.
+ */
+final class InputScanner implements AttemptDivider.Host {
+    private static final Logger LOG = LoggerFactory.getLogger(InputScanner.class);
+
+    private final TaskServices services;
+    private final PartitionStore partitions;
+    private final WorkerJob job;
+    private final int initialAbortCount;
+    private final TaskSpec spec;
+    private final LoadedJob code;
+    private final List<InputFetch> fetches;
+
+    @FunctionalInterface
+    private interface Scan<T> {
+        Outcome.Step<T> createStep(AttemptEnvironment environment);
+    }
+
+    /** {@code fetches} is a live view, which is complete until the attempt has left its range. */
+    InputScanner(
+            TaskServices services,
+            WorkerJob job,
+            TaskSpec spec,
+            LoadedJob code,
+            List<InputFetch> fetches) {
+        this.services = services;
+        this.job = job;
+        initialAbortCount = job.getAbortCount();
+        this.spec = spec;
+        this.code = code;
+        this.fetches = fetches;
+        partitions = services.fetchContext().partitions();
+    }
+
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void scheduleAction(Duration delay, Runnable action) {
+        services.getLoop().scheduleAction(delay, action);
+    }
+
+    @Override
+    public void reportEvent(WorkerEvent.Builder event) {
+        services.events().reportEvent(event);
+    }
+
+    @Override
+    public void countPositions(Duration timeout, LongConsumer listener) {
+        Cancellation cancellation = new Cancellation();
+        scheduleAction(timeout, cancellation::requestCancellation);
+        this.<Long>runScan(
+                cancellation,
+                environment ->
+                        () -> environment.runStep(() -> code.countPositions(spec, environment)),
+                outcome ->
+                        listener.accept(
+                                outcome instanceof Outcome.Succeeded<Long>(Long count)
+                                        ? count
+                                        : 0));
+    }
+
+    @Override
+    public void extractInputs(List<ReleasedRange> ranges, Consumer<List<ReleasedRange>> listener) {
+        List<PositionRange> positions = ranges.stream().map(ReleasedRange::getRange).toList();
+        List<Path> files = new ArrayList<>();
+        for (int count = job.countShuffleInputs(spec) * ranges.size(); count > 0; count--) {
+            files.add(partitions.allocateFile(PartitionId.fromKey(spec.getKey())));
+        }
+        this.<List<PartitionInfo>>runScan(
+                new Cancellation(),
+                environment ->
+                        () ->
+                                environment.runStep(
+                                        () ->
+                                                code.extractInputs(
+                                                        spec, environment, positions, files)),
+                outcome -> {
+                    List<ReleasedRange> result = ranges;
+                    if (outcome instanceof Outcome.Succeeded<List<PartitionInfo>>(var extracts)
+                            && !job.isEnded()) {
+                        result = storeExtracts(ranges, extracts, files);
+                    } else {
+                        deleteFiles(files);
+                    }
+                    listener.accept(result);
+                });
+    }
+
+    private List<ReleasedRange> storeExtracts(
+            List<ReleasedRange> ranges, List<PartitionInfo> extracts, List<Path> files) {
+        List<ReleasedRange.Builder> results =
+                ranges.stream().map(ReleasedRange::toBuilder).toList();
+        List<PartitionId> storedIds = new ArrayList<>();
+        try {
+            for (int index = 0; index < extracts.size(); index++) {
+                PartitionInfo extract =
+                        partitions.addPiece(spec.getKey(), extracts.get(index), files.get(index));
+                storedIds.add(PartitionId.fromKey(extract.getKey()));
+                results.get(index % ranges.size()).addExtracts(extract);
+            }
+            return results.stream().map(ReleasedRange.Builder::build).toList();
+        } catch (IOException e) {
+            LOG.info(
+                    "Cannot store the extracts of {}: {}",
+                    PartitionId.fromKey(spec.getKey()),
+                    e.getMessage());
+            partitions.deletePartitions(storedIds);
+            deleteFiles(files.subList(storedIds.size(), files.size()));
+            return ranges;
+        }
+    }
+
+    private void deleteFiles(List<Path> files) {
+        services.getLoop().runBlocking(() -> files.forEach(DataDirectory::deleteTree));
+    }
+
+    private <T> void runScan(
+            Cancellation cancellation, Scan<T> scan, Consumer<Outcome<T>> listener) {
+        List<InputFetch> retained = fetches.stream().map(InputFetch::retainFetch).toList();
+        job.addAttempt();
+        SourceInput source =
+                new SourceInput(
+                        services.store(),
+                        services.fetchContext().memory(),
+                        job.getSourceReads(),
+                        job.getDefinition().getCheckpointUri(),
+                        spec.getSplitsList(),
+                        /* maxPrefetchBytes= */ 0);
+        AttemptEnvironment environment =
+                new AttemptEnvironment(
+                        services,
+                        job,
+                        retained,
+                        Map.of(),
+                        source,
+                        partitions.allocateFile(PartitionId.fromKey(spec.getKey())),
+                        cancellation,
+                        null,
+                        null);
+        job.getThreads()
+                .startAction(
+                        () -> {
+                            Outcome<T> outcome =
+                                    Outcome.captureOutcome(scan.createStep(environment));
+                            job.postResult(
+                                    () -> {
+                                        retained.forEach(InputFetch::releaseFetch);
+                                        listener.accept(
+                                                job.getAbortCount() == initialAbortCount
+                                                        ? outcome
+                                                        : new Outcome.Failed<>(
+                                                                TaskFailures.createFailure(
+                                                                        FailureKind
+                                                                                .FAILURE_KIND_CANCELLED,
+                                                                        "the attempt was aborted")));
+                                        job.removeAttempt();
+                                    });
+                        });
+    }
+}
