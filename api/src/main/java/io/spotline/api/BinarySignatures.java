@@ -41,7 +41,7 @@ public final class BinarySignatures {
                     new Signature(
                             "compressed twice", "\\x1F\\x8B|\\(\\xB5/\\xFD", "decompress it once"),
                     new Signature("BAM", "BAM\\x01", "read it with BamFormat"),
-                    new Signature("CRAM", "CRAM[\\x01-\\x04]", "convert it with samtools view"),
+                    new Signature("CRAM", "CRAM[\\x01-\\x04]", "read it with CramFormat"),
                     new Signature("BCF", "BCF[\\x02\\x04]", "convert it with bcftools view"),
                     new Signature("a BAM or tabix index", "(BAI|TBI|CSI)\\x01", "narrow the glob"),
                     new Signature("Parquet", "PAR1\\x15", CONVERT),

@@ -1,6 +1,7 @@
 package io.spotline.api;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 
@@ -69,6 +70,22 @@ public interface FileSplit {
 
     /** Opens the decompressed content from the start of the split to the end of the file. */
     SplitInputStream openContent() throws IOException;
+
+    /** Returns the offset in the stored file at which the split starts. */
+    default long getStartOffset() {
+        throw new UnsupportedOperationException(describeFile() + " has no stored offsets");
+    }
+
+    /** Returns the offset in the stored file at which the next split starts, or its length. */
+    default long getEndOffset() {
+        throw new UnsupportedOperationException(describeFile() + " has no stored offsets");
+    }
+
+    /** Reads a file that the format depends on; see {@link PinnedObject.Reader#openRange}. */
+    default InputStream openPinnedRange(PinnedObject file, long offset, long byteCount)
+            throws IOException {
+        throw new UnsupportedOperationException(describeFile() + " cannot open " + file.uri());
+    }
 
     /** Returns whether {@link #rejectRecord} can return. */
     default boolean allowsBadRecords() {

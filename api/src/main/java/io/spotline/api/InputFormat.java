@@ -10,6 +10,14 @@ public interface InputFormat<T> {
     boolean isSplittable();
 
     /**
+     * Returns the format that reads {@code glob}, after it has {@linkplain Pipeline#pinFiles
+     * pinned} files such as their indexes. The {@code read} methods of {@link Pipeline} call this.
+     */
+    default InputFormat<T> pinRelatedFiles(Pipeline pipeline, String glob) {
+        return this;
+    }
+
+    /**
      * Emits each record that belongs to {@code split}, in file order.
      *
      * @throws MalformedRecordException if the content violates the format

@@ -33,4 +33,10 @@ public interface OutputFormat<T> {
      * @param headers the key's distinct {@linkplain FileSink#withHeaders headers}, in text order
      */
     FileEncoder<T> createEncoder(String key, List<String> headers);
+
+    /** The engine calls this method, which a format that reads pinned files overrides. */
+    default FileEncoder<T> createEncoder(
+            String key, List<String> headers, PinnedObject.Reader files) {
+        return createEncoder(key, headers);
+    }
 }

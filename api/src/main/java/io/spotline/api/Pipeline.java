@@ -143,4 +143,10 @@ public interface Pipeline {
      * limit.
      */
     Map<String, List<String>> loadHeaders(String glob, HeaderFormat<?> format);
+
+    /**
+     * Returns the current versions of the files that match {@code glob}, possibly none, for a
+     * format that reads them in tasks. Only their compressed names count against the limit.
+     */
+    List<PinnedObject> pinFiles(String glob);
 }

@@ -7,6 +7,7 @@ import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.operator.StageReaders;
 import io.spotline.format.codec.Codecs;
+import io.spotline.format.source.PinnedObjects;
 import io.spotline.storage.object.KeyNames;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -59,7 +60,8 @@ public record FileOutput<T>(
     FileEncoder<T> createEncoder(OperatorContext context, String key) {
         return format.createEncoder(
                 layout == Layout.SINGLE_FILE ? name : key,
-                getHeaders(context).getOrDefault(key, List.of()));
+                getHeaders(context).getOrDefault(key, List.of()),
+                PinnedObjects.createReader(context.task().getEnvironment()));
     }
 
     /** Returns the keys that are required or have a header, in text order. */

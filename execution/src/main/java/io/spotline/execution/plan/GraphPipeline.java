@@ -6,6 +6,7 @@ import io.spotline.api.Dataset;
 import io.spotline.api.FlatMapFunction;
 import io.spotline.api.HeaderFormat;
 import io.spotline.api.InputFormat;
+import io.spotline.api.PinnedObject;
 import io.spotline.api.Pipeline;
 import io.spotline.api.TsvOptions;
 import io.spotline.execution.operator.StageReader;
@@ -99,16 +100,18 @@ final class GraphPipeline implements Pipeline {
     }
 
     @Override
-    public <T> Dataset<T> read(String glob, InputFormat<T> format) {
+    public <T> Dataset<T> read(String glob, InputFormat<T> unboundFormat) {
+        InputFormat<T> format = unboundFormat.pinRelatedFiles(this, glob);
         return addFileSource(glob, format).addFunctions(format);
     }
 
     @Override
     public <T, R> Dataset<R> read(
             String glob,
-            InputFormat<T> format,
+            InputFormat<T> unboundFormat,
             Class<R> resultType,
             Function<String, FlatMapFunction<T, R>> createFunction) {
+        InputFormat<T> format = unboundFormat.pinRelatedFiles(this, glob);
         StageReader<R> reader =
                 StageReaders.createFileReader(
                         graph.formatVersion.applyRules(format),
@@ -119,9 +122,10 @@ final class GraphPipeline implements Pipeline {
     @Override
     public <T, R> Dataset<R> readWithUri(
             String glob,
-            InputFormat<T> format,
+            InputFormat<T> unboundFormat,
             Class<R> resultType,
             Function<String, FlatMapFunction<T, R>> createFunction) {
+        InputFormat<T> format = unboundFormat.pinRelatedFiles(this, glob);
         StageReader<R> reader =
                 StageReaders.createFileReader(
                         graph.formatVersion.applyRules(format),
@@ -207,6 +211,11 @@ final class GraphPipeline implements Pipeline {
     @Override
     public Map<String, List<String>> loadHeaders(String glob, HeaderFormat<?> format) {
         return pinnedInputs.loadHeaders(glob, format);
+    }
+
+    @Override
+    public List<PinnedObject> pinFiles(String glob) {
+        return pinnedInputs.pinFiles(glob);
     }
 
     private TsvOptions getDefaultTsvOptions() {

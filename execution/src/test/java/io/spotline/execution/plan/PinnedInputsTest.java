@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.CsvOptions;
+import io.spotline.api.Emitter;
+import io.spotline.api.FileSplit;
+import io.spotline.api.InputFormat;
 import io.spotline.api.Job;
+import io.spotline.api.PinnedObject;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.InvalidJobException;
 import io.spotline.execution.JobJars;
@@ -17,6 +21,8 @@ import io.spotline.protocol.message.JobStart;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -88,6 +94,58 @@ class PinnedInputsTest {
         otherStart.getDefinitionBuilder().putArguments("sheet", "other.csv");
         assertThatThrownBy(() -> JobLoader.loadSubmittedJob(jar, otherStart.build()))
                 .hasMessageContaining("define loads glob=other.csv on a worker");
+    }
+
+    /** Emits bytes 2 to 4 of the file beside each input. */
+    record NeighborFormat(List<PinnedObject> neighbors) implements InputFormat<String> {
+        @Override
+        public InputFormat<String> pinRelatedFiles(Pipeline pipeline, String glob) {
+            return new NeighborFormat(pipeline.pinFiles(glob + ".neighbor"));
+        }
+
+        @Override
+        public Class<String> getRecordType() {
+            return String.class;
+        }
+
+        @Override
+        public boolean isSplittable() {
+            return false;
+        }
+
+        @Override
+        public void readRecords(FileSplit split, Emitter<String> output) throws IOException {
+            for (PinnedObject neighbor : neighbors) {
+                try (InputStream range = split.openPinnedRange(neighbor, 2, 3)) {
+                    output.emit(new String(range.readAllBytes(), UTF_8));
+                }
+            }
+        }
+    }
+
+    public static final class NeighborJob implements Job {
+        @Override
+        public void define(Pipeline pipeline) {
+            pipeline.read(pipeline.getArgument("input"), new NeighborFormat(List.of()))
+                    .writeText("ranges", line -> line);
+        }
+    }
+
+    @Test
+    void readsRangesOfPinnedFilesUntilTheyChange() throws Exception {
+        Path jar = JobJars.createJar(directory, PinnedInputsTest.class);
+        String input = writeFile("a.txt", "a");
+        assertThat(load(pipeline -> pipeline.pinFiles(input + ".neighbor"))).isEqualTo(List.of());
+        writeFile("a.txt.neighbor", "0123456789");
+        JobStart start = JobJars.createJobStart(jar, NeighborJob.class, Map.of("input", input));
+
+        try (LoadedJob job = JobLoader.loadSubmittedJob(jar, start)) {
+            assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("ranges"))
+                    .containsExactly("234");
+            writeFile("a.txt.neighbor", "another version");
+            assertThatThrownBy(() -> TestJobs.runJob(job, TestJobs.LARGE_BUDGET))
+                    .hasMessageContaining("a.txt.neighbor");
+        }
     }
 
     @Test

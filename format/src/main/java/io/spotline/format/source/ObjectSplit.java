@@ -2,6 +2,7 @@ package io.spotline.format.source;
 
 import io.spotline.api.FileSplit;
 import io.spotline.api.MalformedRecordException;
+import io.spotline.api.PinnedObject;
 import io.spotline.api.SplitInputStream;
 import io.spotline.protocol.message.HeaderDefinition;
 import io.spotline.protocol.message.InputSplit;
@@ -133,6 +134,22 @@ record ObjectSplit(
                         .setFileUri(getFileUri())
                         .setIsInLaterHeader(isInLaterHeader)
                         .build());
+    }
+
+    @Override
+    public long getStartOffset() {
+        return split.getStartOffset();
+    }
+
+    @Override
+    public long getEndOffset() {
+        return split.getEndOffset();
+    }
+
+    @Override
+    public InputStream openPinnedRange(PinnedObject file, long offset, long byteCount)
+            throws IOException {
+        return PinnedObjects.openRange(opener, file, offset, byteCount);
     }
 
     /** Returns the split between two stored offsets of the same object. */

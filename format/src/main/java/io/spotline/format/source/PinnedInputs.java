@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spotline.api.HeaderFormat;
 import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
+import io.spotline.api.PinnedObject;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PinnedFile;
 import io.spotline.protocol.message.PinnedInput;
@@ -37,6 +38,9 @@ public final class PinnedInputs {
     public static final int MAX_BYTES = 1 << 20;
 
     private static final int MAX_NAMED_ROW_COUNT = 3;
+
+    // In place of a header format's name, for the result of pinFiles.
+    private static final String VERSIONS_FORMAT = "file versions";
 
     private record Key(String glob, String headerFormat) {}
 
@@ -151,6 +155,18 @@ public final class PinnedInputs {
         }
     }
 
+    public List<PinnedObject> pinFiles(String glob) {
+        Loader loader =
+                (_, objects) -> {
+                    ByteString content = PinnedObjects.encodeObjects(objects);
+                    reserveBytes(glob, content.size(), "pin fewer files");
+                    return List.of(
+                            PinnedFile.newBuilder().setUri(glob).setContent(content).build());
+                };
+        return PinnedObjects.decodeObjects(
+                getFiles(new Key(glob, VERSIONS_FORMAT), loader).getFirst().getContent());
+    }
+
     /** Ends the definition and returns the inputs. */
     public List<PinnedInput> closeInputs() {
         isClosed = true;
@@ -230,7 +246,7 @@ public final class PinnedInputs {
                             localInputs,
                             plainDirectories,
                             _ -> {});
-            if (objects.isEmpty()) {
+            if (objects.isEmpty() && !key.headerFormat().equals(VERSIONS_FORMAT)) {
                 throw new IllegalArgumentException("No file matches glob=" + glob);
             }
             return PinnedInput.newBuilder()

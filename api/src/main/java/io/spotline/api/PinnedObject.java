@@ -1,0 +1,24 @@
+package io.spotline.api;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/**
+ * The version of a file that {@link Pipeline#pinFiles} found at submission. A format keeps it in a
+ * field, and reads it in tasks.
+ *
+ * @param uri as {@link FileSplit#getFileUri} would return it
+ * @param storedUri differs from {@code uri} only for a file of a committed S3 output
+ * @param version opaque; it changes when the file changes
+ */
+public record PinnedObject(String uri, long length, String storedUri, String version) {
+    /** Reads pinned files for one task. */
+    @FunctionalInterface
+    public interface Reader {
+        /**
+         * Opens {@code byteCount} stored bytes from {@code offset}. The job fails if the file has
+         * changed since the submission.
+         */
+        InputStream openRange(PinnedObject file, long offset, long byteCount) throws IOException;
+    }
+}
