@@ -18,6 +18,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,11 +88,13 @@ final class CommandDirectory implements Closeable {
             recordDigests(digester.digestPrograms(command.arguments(), extraArguments));
         }
         standardOutput = new ChecksummedFile(Files.write(root.resolve("stdout"), new byte[0]));
+        Map<String, String> variables = new HashMap<>(System.getenv());
+        locale.applyToEnvironment(variables);
         context.task().startSignalSentinel();
         process =
                 new CommandProcess(
                         arguments,
-                        locale,
+                        variables,
                         workingDirectory,
                         standardOutput,
                         new ErrorFile(

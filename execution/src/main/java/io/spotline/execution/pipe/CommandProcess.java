@@ -1,26 +1,31 @@
 package io.spotline.execution.pipe;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.spotline.execution.Secrets;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.pipe.CommandSession.ProcessStatus;
+import io.spotline.execution.process.ChildProcess;
+import io.spotline.execution.process.ProcessExit;
 import io.spotline.execution.task.ChecksummedFile;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
-import java.io.File;
-import java.io.FileInputStream;
+import java.io.FileOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
@@ -28,23 +33,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a command, as the pipeline {@code cat | command | cat}, whose output a thread appends
- * to {@code outputFile}, so that every byte has a checksum before it reaches the disk. A {@link
- * CommandFailedException} is the command's own failure; an {@link IOException} is a cancellation or
- * a fault of the machine.
+ * One run of a command, whose output a thread appends to {@code outputFile}, so that every byte has
+ * a checksum before it reaches the disk. A {@link CommandFailedException} is the command's own
+ * failure; an {@link IOException} is a cancellation or a fault of the machine.
  *
- * <p>The JDK closes a child's streams when that child exits, although its descendants may still
- * write. The second {@code cat} instead exits when the last writer has closed the pipe. The first
- * one exposes the command's input pipe in {@code /proc}, where unread bytes can be counted.
- *
- * <p>A third {@code cat} appends the command's stderr to {@code errorFile}. If that file were the
- * stderr itself, a redirection to {@code /dev/stderr} would truncate it.
+ * <p>Another thread appends the command's stderr to {@code errorFile}. If that file were the stderr
+ * itself, a redirection to {@code /dev/stderr} would truncate it.
  */
 final class CommandProcess implements Closeable {
     /** How long the stdout of a command that has exited may stay open without output. */
     static final Duration IDLE_OUTPUT_TIMEOUT = Duration.ofMinutes(10);
 
-    private static final String COPY_PROGRAM = "cat";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     // A background process can keep the command's stderr open.
     private static final Duration ERROR_COPY_TIMEOUT = Duration.ofSeconds(1);
@@ -53,7 +52,6 @@ final class CommandProcess implements Closeable {
     // Modified files justify only a bounded wait, because a logger modifies its file forever.
     private static final int MAX_IDLE_PERIOD_COUNT = 3;
     private static final Duration WAIT_LOG_DELAY = Duration.ofSeconds(5);
-    private static final int SIGNAL_STATUS_BASE = 128;
     private static final int INPUT_BUFFER_BYTES = 64 << 10;
 
     // Redacted, because messages truncate it.
@@ -66,20 +64,18 @@ final class CommandProcess implements Closeable {
     private final BooleanSupplier isCancelled;
     private final Runnable outputListener;
     private final CommandSession session;
-    private final Process errorCopier;
-    private final Process inputCopier;
-    private final Process process;
-    private final Process outputCopier;
+    private final ChildProcess process;
     private final OutputStream input;
-    private final Thread outputWriter;
+    private final PipeCopier outputCopier;
+    private final PipeCopier errorCopier;
+    private final CountDownLatch inputEnd = new CountDownLatch(1);
     private final FutureTask<@Nullable Void> outcome;
-    private volatile @Nullable Throwable outputFailure;
     private volatile boolean awaitsSession;
     private long polledOutputBytes;
 
     CommandProcess(
             List<String> arguments,
-            CommandLocale locale,
+            Map<String, String> environment,
             Path workingDirectory,
             ChecksummedFile outputFile,
             ErrorFile errorFile,
@@ -96,44 +92,29 @@ final class CommandProcess implements Closeable {
         this.workingDirectory = workingDirectory;
         this.idleOutputTimeout = idleOutputTimeout;
         this.isCancelled = isCancelled;
-        ProcessBuilder builder = CommandSession.createBuilder(arguments, workingDirectory);
-        locale.applyToEnvironment(builder.environment());
         this.session = new CommandSession(workingDirectory);
-        List<Process> pipeline;
         try {
-            this.errorCopier =
-                    createCopier(workingDirectory)
-                            .redirectOutput(errorFile.getPath().toFile())
-                            .start();
-            try (var _ = errorCopier.getOutputStream()) {
-                builder.redirectError(new File("/proc/" + errorCopier.pid() + "/fd/0"));
-                pipeline = startPipeline(builder, workingDirectory);
-            }
-        } catch (IOException | RuntimeException exception) {
-            session.releaseSession();
-            throw exception;
+            this.process = session.startProcess(arguments, environment, null);
+        } catch (IOException exception) {
+            throw new CommandFailedException(
+                    "cannot start %.500s: %s".formatted(argumentText, exception.getMessage()));
         }
-        this.inputCopier = pipeline.get(0);
-        this.process = pipeline.get(1);
-        this.outputCopier = pipeline.get(2);
         this.input =
                 new BufferedOutputStream(
-                        new TimedInput(inputCopier.getOutputStream()), INPUT_BUFFER_BYTES);
-        InputStream inputPipe;
-        try {
-            session.watchLeader(process);
-            inputPipe = new FileInputStream("/proc/" + inputCopier.pid() + "/fd/1");
-        } catch (IOException exception) {
-            close();
-            throw exception;
-        }
-        this.outputWriter =
-                Thread.ofPlatform().daemon().name("pipe-output").start(this::writeOutput);
+                        new TimedInput(Channels.newOutputStream(process.getInput())),
+                        INPUT_BUFFER_BYTES);
+        this.outputCopier =
+                new PipeCopier("output", process.getOutput(), outputFile::openAppendingStream);
+        this.errorCopier =
+                new PipeCopier(
+                        "stderr",
+                        process.getErrors(),
+                        () -> new FileOutputStream(errorFile.getPath().toFile()));
         this.outcome =
                 new FutureTask<>(
                         () -> {
-                            try (inputPipe) {
-                                superviseProcesses(inputPipe);
+                            try {
+                                superviseProcesses();
                                 return null;
                             } finally {
                                 killProcesses();
@@ -143,23 +124,6 @@ final class CommandProcess implements Closeable {
         // Its polling must not count as CPU time of the job, whose threads have the job's loader.
         supervisor.setContextClassLoader(CommandProcess.class.getClassLoader());
         supervisor.start();
-    }
-
-    private List<Process> startPipeline(ProcessBuilder builder, Path workingDirectory) {
-        try {
-            return ProcessBuilder.startPipeline(
-                    List.of(
-                            createCopier(workingDirectory),
-                            builder,
-                            createCopier(workingDirectory)));
-        } catch (IOException exception) {
-            throw new CommandFailedException(
-                    "cannot start %.500s: %s".formatted(argumentText, exception.getMessage()));
-        }
-    }
-
-    private static ProcessBuilder createCopier(Path workingDirectory) {
-        return CommandSession.createBuilder(List.of(COPY_PROGRAM), workingDirectory);
     }
 
     /**
@@ -198,6 +162,7 @@ final class CommandProcess implements Closeable {
     void finishProcess() throws IOException {
         try {
             input.close();
+            inputEnd.countDown();
         } catch (IOException brokenPipe) {
             waitForSuccess();
             throw brokenPipe;
@@ -205,24 +170,18 @@ final class CommandProcess implements Closeable {
         waitForSuccess();
     }
 
+    /** Returns the exit status and the resource usage, once the command has exited. */
+    Optional<ProcessExit> findExit() {
+        return process.findExit();
+    }
+
     /** Kills the command and its descendants if they still run. */
     @Override
     public void close() {
         killProcesses();
-        // Unlike that of a ProcessHandle, this method also closes the streams.
-        listChildren().forEach(Process::destroyForcibly);
+        outputCopier.stopCopy();
         waitForEndOfErrors();
         errorFile.finishCopy();
-    }
-
-    private void writeOutput() {
-        try {
-            outputFile.appendStream(outputCopier.getInputStream());
-        } catch (Throwable failure) {
-            // Recorded first, because the command then fails with a broken pipe.
-            outputFailure = failure;
-            outputCopier.destroyForcibly();
-        }
     }
 
     private void waitForSuccess() throws IOException {
@@ -244,9 +203,8 @@ final class CommandProcess implements Closeable {
     }
 
     /** Returns once the command has read all input, written all output and exited with status 0. */
-    private void superviseProcesses(InputStream inputPipe)
-            throws IOException, InterruptedException {
-        while (!process.waitFor(POLL_INTERVAL)) {
+    private void superviseProcesses() throws IOException, InterruptedException {
+        while (!process.waitForExit(POLL_INTERVAL)) {
             checkCancellation();
             checkTimeout();
             pollOutput();
@@ -257,7 +215,7 @@ final class CommandProcess implements Closeable {
                     "exited, but a background process kept its stdout open for %d s without output; redirect that process's stdout, or wait for it"
                             .formatted(idleOutputTimeout.toSeconds());
         }
-        if (failure == null && hasUnreadInput(inputPipe)) {
+        if (failure == null && hasUnreadInput()) {
             failure = "exited before it had read all of its input";
         }
         // The input has ended, so awaitsSession has its final value.
@@ -265,18 +223,12 @@ final class CommandProcess implements Closeable {
             failure = waitForEndOfSession();
         }
         checkCancellation();
-        if (outputFailure != null) {
-            throw new IOException(
-                    "copying the output of command %s failed: %s"
-                            .formatted(argumentText, outputFailure),
-                    outputFailure);
-        }
-        checkCopier(outputCopier, "output");
+        outputCopier.checkFailure(argumentText);
         if (failure != null) {
             waitForEndOfErrors();
         }
         try {
-            checkCopier(errorCopier, "stderr");
+            errorCopier.checkFailure(argumentText);
         } catch (IOException exception) {
             if (failure == null || !TaskFailedException.reportsFullDisk(exception.toString())) {
                 throw exception;
@@ -287,23 +239,18 @@ final class CommandProcess implements Closeable {
         if (failure != null) {
             throw createFailure(failure);
         }
-        checkCopier(inputCopier, "input");
     }
 
     private @Nullable String describeExitStatus() {
-        int status = process.exitValue();
-        String signal =
-                status > SIGNAL_STATUS_BASE
-                        ? " (signal " + (status - SIGNAL_STATUS_BASE) + ")"
-                        : "";
-        return status == 0 ? null : "exited with status " + status + signal;
+        ProcessExit exit = process.findExit().orElseThrow();
+        String signal = exit.getSignal() == 0 ? "" : " (signal " + exit.getSignal() + ")";
+        return exit.status() == 0 ? null : "exited with status " + exit.status() + signal;
     }
 
     /** Returns false if the output neither ends nor grows for {@code idleOutputTimeout}. */
     private boolean waitForEndOfOutput() throws IOException, InterruptedException {
-
         long lastOutputNanos = System.nanoTime();
-        while (!outputWriter.join(POLL_INTERVAL) || !outputCopier.waitFor(POLL_INTERVAL)) {
+        while (!outputCopier.waitForEnd(POLL_INTERVAL)) {
             checkCancellation();
             checkTimeout();
             if (pollOutput()) {
@@ -325,9 +272,9 @@ final class CommandProcess implements Closeable {
         long periodStartTicks = 0;
         int idlePeriodCount = 0;
         boolean isWaitLogged = false;
-        for (List<ProcessStatus> processes = CommandSession.listProcesses(process.pid());
+        for (List<ProcessStatus> processes = session.listProcesses();
                 !processes.isEmpty();
-                processes = CommandSession.listProcesses(process.pid())) {
+                processes = session.listProcesses()) {
             checkCancellation();
             checkTimeout();
             pollOutput();
@@ -391,11 +338,13 @@ final class CommandProcess implements Closeable {
         return polledOutputBytes > previousBytes;
     }
 
-    private boolean hasUnreadInput(InputStream inputPipe) throws IOException, InterruptedException {
-        while (inputPipe.available() == 0 && !inputCopier.waitFor(POLL_INTERVAL)) {
+    /** Waits until the task has written further input or has ended it. */
+    private boolean hasUnreadInput() throws IOException, InterruptedException {
+        while (!process.hasUnreadInput()
+                && !inputEnd.await(POLL_INTERVAL.toMillis(), MILLISECONDS)) {
             checkCancellation();
         }
-        return inputPipe.available() > 0;
+        return process.hasUnreadInput();
     }
 
     private void checkCancellation() throws InterruptedIOException {
@@ -417,52 +366,33 @@ final class CommandProcess implements Closeable {
         }
     }
 
-    private void checkCopier(Process copier, String streamName) throws IOException {
-        if (!copier.isAlive() && copier.exitValue() != 0) {
-            String errorText = new String(copier.getErrorStream().readAllBytes(), UTF_8).strip();
-            throw new IOException(
-                    "copying the %s of command %s failed with status %d: %s"
-                            .formatted(streamName, argumentText, copier.exitValue(), errorText));
-        }
-    }
-
     private void waitForEndOfErrors() {
-        CommandSession.waitForExit(errorCopier, ERROR_COPY_TIMEOUT);
+        CommandSession.waitDespiteInterrupt(() -> errorCopier.waitForEnd(ERROR_COPY_TIMEOUT));
     }
 
     private CommandFailedException createFailure(String cause) {
         String errorText = errorFile.readTail();
         return new CommandFailedException(
-                errorText.startsWith(CommandSession.START_ERROR_PREFIX)
+                errorText.startsWith(ChildProcess.LAUNCHER_NAME)
                         ? "cannot start %.500s; install it on every worker: %s"
                                 .formatted(argumentText, errorText)
                         : "command %.500s %s. End of stderr:\n%s"
                                 .formatted(argumentText, cause, errorText));
     }
 
-    private Stream<Process> listChildren() {
-        return Stream.of(process, inputCopier, outputCopier);
-    }
-
     private synchronized void killProcesses() {
         boolean isIncomplete =
-                process.isAlive()
-                        || outputCopier.isAlive()
-                        || (awaitsSession
-                                && !CommandSession.listProcesses(process.pid()).isEmpty());
-        List<ProcessHandle> descendants =
-                process.isAlive() ? process.descendants().toList() : List.of();
-        // The parent goes first: it could otherwise outlive a child and exit with status 0.
-        listChildren()
-                .filter(Process::isAlive)
-                .forEach(child -> child.toHandle().destroyForcibly());
-        descendants.forEach(ProcessHandle::destroyForcibly);
+                process.findExit().isEmpty()
+                        || !outputCopier.hasEnded()
+                        || (awaitsSession && !session.listProcesses().isEmpty());
+        process.killProcesses();
         if (isIncomplete) {
             // A process whose parent has exited is no longer listed as a descendant.
             session.killSession();
         } else {
             session.releaseSession();
         }
+        process.closeInput();
     }
 
     /** Tells the timer when the task is blocked because the command does not read. */

@@ -3,6 +3,8 @@ package io.spotline.execution.pipe;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.spotline.execution.process.ChildProcess;
+import io.spotline.execution.process.ProcessTracer;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -11,11 +13,12 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +35,6 @@ public final class CommandSession {
     /** The watchdog's {@code $0}, which ends its command line. */
     public static final String WATCHDOG_NAME = "spotline-watchdog";
 
-    /** Starts the message of a {@code setsid} that cannot execute its program. */
-    static final String START_ERROR_PREFIX = "setsid: ";
-
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(5);
 
     // Indexes of the fields of /proc/PID/stat after the program's name.
@@ -43,58 +43,73 @@ public final class CommandSession {
     private static final int USER_TICKS_INDEX = 11;
     private static final int SYSTEM_TICKS_INDEX = 12;
 
-    // The loop finds the session's other process groups, such as that of `timeout`.
+    // The loop finds the sessions' other process groups, such as that of `timeout`.
     private static final String WATCHDOG_SCRIPT =
             """
-            read -r session_id || exit 0
+            read -r leader_pid program_pid || exit 0
             read -r end_of_input
-            kill -s KILL -- "-$session_id"
-            set -- $(grep -slE "\\) . [0-9]+ [0-9]+ $session_id " /proc/[0-9]*/stat)
+            kill -s KILL -- "-$leader_pid"
+            set -- $(grep -slE "\\) . [0-9]+ [0-9]+ ($leader_pid|$program_pid) " /proc/[0-9]*/stat)
             for path; do
               path=${path%/stat}
               kill -s KILL "${path#/proc/}"
             done
             """;
 
+    /** A wait with a timeout. */
+    interface TimedWait {
+        boolean waitOnce() throws InterruptedException;
+    }
+
+    private final Path workingDirectory;
     private final Process watchdog;
+    private volatile List<Integer> sessionIds = List.of();
 
+    /** The worker attributes a process to its job by {@code workingDirectory}. */
     CommandSession(Path workingDirectory) throws IOException {
-        watchdog =
-                createBuilder(List.of("sh", "-c", WATCHDOG_SCRIPT, WATCHDOG_NAME), workingDirectory)
-                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                        .redirectError(ProcessBuilder.Redirect.DISCARD)
-                        .start();
-    }
-
-    /**
-     * Returns the builder of a process that leads a new session. The worker attributes a process to
-     * its job by {@code workingDirectory}.
-     */
-    static ProcessBuilder createBuilder(List<String> arguments, Path workingDirectory) {
+        this.workingDirectory = workingDirectory;
         ProcessBuilder builder =
-                new ProcessBuilder(
-                                Stream.concat(Stream.of("setsid", "--"), arguments.stream())
-                                        .toList())
-                        .directory(workingDirectory.toFile());
+                new ProcessBuilder("setsid", "sh", "-c", WATCHDOG_SCRIPT, WATCHDOG_NAME)
+                        .directory(workingDirectory.toFile())
+                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                        .redirectError(ProcessBuilder.Redirect.DISCARD);
         builder.environment().put(MARKER_VARIABLE, "1");
-        return builder;
+        watchdog = builder.start();
     }
 
-    /** {@code leader} comes from {@link #createBuilder}. */
-    void watchLeader(Process leader) throws IOException {
-        OutputStream input = watchdog.getOutputStream();
-        input.write((leader.pid() + "\n").getBytes(US_ASCII));
-        input.flush();
+    /** Call once. The program starts only after the watchdog knows its session. */
+    ChildProcess startProcess(
+            List<String> arguments, Map<String, String> environment, @Nullable ProcessTracer tracer)
+            throws IOException {
+        Map<String, String> markedEnvironment = new HashMap<>(environment);
+        markedEnvironment.put(MARKER_VARIABLE, "1");
+        ChildProcess process = null;
+        try {
+            process = new ChildProcess(arguments, markedEnvironment, workingDirectory, tracer);
+            sessionIds = process.listSessionIds();
+            OutputStream input = watchdog.getOutputStream();
+            input.write(
+                    (sessionIds.getFirst() + " " + sessionIds.getLast() + "\n").getBytes(US_ASCII));
+            input.flush();
+            process.executeProgram();
+            return process;
+        } catch (IOException | RuntimeException exception) {
+            if (process != null) {
+                process.close();
+            }
+            releaseSession();
+            throw exception;
+        }
     }
 
     /** A tick is 10 ms of CPU time. */
-    record ProcessStatus(String name, long sessionId, boolean hasExited, long cpuTicks) {}
+    record ProcessStatus(String name, int sessionId, boolean hasExited, long cpuTicks) {}
 
     /**
      * Returns the session's running processes. Omits {@code sleep}, which a killed timer leaves and
      * which writes no file.
      */
-    static List<ProcessStatus> listProcesses(long sessionId) {
+    List<ProcessStatus> listProcesses() {
         List<ProcessStatus> processes = new ArrayList<>();
         Set<String> visitedPids = new HashSet<>();
         // A listed process that has exited can have started a child that is not listed.
@@ -106,7 +121,7 @@ public final class CommandSession {
                     continue;
                 }
                 ProcessStatus status = readStatus(pid);
-                if (status != null && status.sessionId != sessionId) {
+                if (status != null && !sessionIds.contains(status.sessionId)) {
                     continue;
                 }
                 if (status == null || status.hasExited || status.name.equals("sleep")) {
@@ -136,7 +151,7 @@ public final class CommandSession {
         }
         return new ProcessStatus(
                 status.substring(status.indexOf('(') + 1, nameEndIndex),
-                Long.parseLong(fields[SESSION_INDEX]),
+                Integer.parseInt(fields[SESSION_INDEX]),
                 fields[STATE_INDEX].equals("Z"),
                 Long.parseLong(fields[USER_TICKS_INDEX])
                         + Long.parseLong(fields[SYSTEM_TICKS_INDEX]));
@@ -155,14 +170,14 @@ public final class CommandSession {
         } catch (IOException _) {
             // The watchdog has exited. The worker kills the orphans at the job's end.
         }
-        waitForExit(watchdog, KILL_TIMEOUT);
+        waitDespiteInterrupt(() -> watchdog.waitFor(KILL_TIMEOUT));
     }
 
     /** Also waits on a thread that was interrupted before the call, as in a cancelled task. */
-    static void waitForExit(Process process, Duration timeout) {
+    static void waitDespiteInterrupt(TimedWait wait) {
         boolean wasInterrupted = Thread.interrupted();
         try {
-            process.waitFor(timeout);
+            wait.waitOnce();
         } catch (InterruptedException _) {
             wasInterrupted = true;
         }

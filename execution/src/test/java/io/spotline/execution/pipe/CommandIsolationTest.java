@@ -13,6 +13,7 @@ import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.execution.plan.JobLoader;
+import io.spotline.execution.process.ChildProcess;
 import io.spotline.protocol.message.FailureKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The signals, the session and the stderr of commands. */
 @Timeout(60)
@@ -36,7 +36,7 @@ class CommandIsolationTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void reportsASignalToAllProcessesAsFaultOfWorker(int exitStatus) throws Exception {
-        otherChildren = ProcessHandle.current().children().toList();
+        otherChildren = ProcessHandle.current().descendants().toList();
         Path marker = directory.resolve("started");
         Thread signaller =
                 Thread.ofPlatform()
@@ -61,7 +61,7 @@ class CommandIsolationTest {
     /** The other processes receive the signal only once the command's output is being parsed. */
     @Test
     void rejectsStatusZeroIfTheSignalReachesTheCommandFirst() throws Exception {
-        otherChildren = ProcessHandle.current().children().toList();
+        otherChildren = ProcessHandle.current().descendants().toList();
         String input = Files.writeString(directory.resolve("input"), "a\n").toString();
         Command command = Command.create("sh", "-c", "trap 'exit 0' TERM; cat; kill $$; echo b");
 
@@ -84,7 +84,7 @@ class CommandIsolationTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void storesNoPieceAfterASignalToAllProcesses(boolean hasShuffle) throws Exception {
-        otherChildren = ProcessHandle.current().children().toList();
+        otherChildren = ProcessHandle.current().descendants().toList();
         String input = Files.writeString(directory.resolve("input"), "a\n".repeat(50)).toString();
         Command command = Command.create("cat").withBatchBytes(2);
         Job job =
@@ -112,33 +112,39 @@ class CommandIsolationTest {
     }
 
     @Test
-    void runsTheCommandInItsOwnProcessGroup() throws Exception {
-        assertThat(catchFailure("cat; test $(cut -d ' ' -f 5 /proc/$$/stat) = $$ && exit 7"))
+    void signalToTheProcessGroupReachesOnlyTheCommand() throws Exception {
+        assertThat(catchFailure("cat; trap '' TERM; kill 0; exit 7"))
                 .hasMessageContaining("exited with status 7");
     }
 
     /** The program setsid forks, and loses the exit status, only if it cannot call setsid(). */
-    @Test
-    @ExpectedToFail("The command leads its session, so setsid() and setpgrp() fail with EPERM")
-    void permitsTheCommandToStartItsOwnSession() throws Exception {
-        assertThat(catchFailure("cat; exec setsid sh -c 'exit 7'"))
-                .hasMessageContaining("exited with status 7");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "exec setsid sh -c 'exit 7'",
+                "exec perl -e 'setpgrp or die; exit 7'",
+                "exec perl -MPOSIX -e 'setsid > 0 or die; exit 7'"
+            })
+    void permitsTheCommandToStartItsOwnSession(String script) throws Exception {
+        assertThat(catchFailure("cat; " + script)).hasMessageContaining("exited with status 7");
     }
 
     /** A killed JVM closes the watchdog's stdin, as {@code killSession} does. */
-    @Test
-    void killsAllProcessGroupsOfTheSession() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"env", "setsid"})
+    void killsAllProcessGroupsOfTheSession(String program) throws Exception {
         Path pidFile = directory.resolve("pid");
         CommandSession session = new CommandSession(directory);
         String script = "timeout 600 sh -c 'echo $$ >pid; exec sleep 600' & wait";
-        Process leader =
-                CommandSession.createBuilder(List.of("sh", "-c", script), directory).start();
-        session.watchLeader(leader);
+        ChildProcess process =
+                session.startProcess(List.of(program, "sh", "-c", script), System.getenv(), null);
         waitUntil("the orphan runs", () -> pidFile.toFile().length() > 0);
 
         session.killSession();
 
-        assertThat(leader.waitFor()).isEqualTo(137);
+        waitUntil("the command has exited", () -> process.findExit().isPresent());
+        process.close();
+        assertThat(process.findExit().orElseThrow().status()).isEqualTo(137);
         Path executable = Path.of("/proc", Files.readString(pidFile).strip(), "exe");
         waitUntil("the orphan has exited", () -> !Files.exists(executable));
     }
@@ -176,7 +182,7 @@ class CommandIsolationTest {
 
     private static void signalChildren() {
         ProcessHandle.current()
-                .children()
+                .descendants()
                 .filter(child -> !otherChildren.contains(child))
                 .forEach(ProcessHandle::destroy);
     }

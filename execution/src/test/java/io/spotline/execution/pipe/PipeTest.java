@@ -392,7 +392,7 @@ class PipeTest {
         Path outputFile = directory.resolve("stdout");
         return new CommandProcess(
                 List.of("sh", "-c", script),
-                CommandLocale.UTF_8,
+                System.getenv(),
                 directory,
                 new ChecksummedFile(
                         Files.exists(outputFile) ? outputFile : Files.createFile(outputFile)),

@@ -1,6 +1,7 @@
 package io.spotline.worker.process;
 
 import io.spotline.execution.pipe.CommandSession;
+import io.spotline.execution.process.ChildProcess;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ public final class JobActivity {
                 .flatMap(process -> process.info().commandLine().stream())
                 // These are the engine's own processes beside a command.
                 .filter(commandLine -> !commandLine.endsWith(CommandSession.WATCHDOG_NAME))
+                .filter(commandLine -> !commandLine.contains(ChildProcess.LAUNCHER_NAME))
                 .filter(commandLine -> !commandLine.endsWith("/cat"))
                 .toList();
     }
