@@ -9,7 +9,6 @@
   It also checked only the root of a recursive listing, which missed a volume below it.
   A later tester (a model) showed that the check of subdirectories gave status 500 to 24 of 4,336 listings of `spotline store` beside deletions, so it now compares only the device.
   The same tester unmounted the target of a matched link, which is now refused as dangling.
-- Open: A directory that is renamed after its parent's listing counts as deleted. Refusing that would also refuse each submission beside a short-lived directory. Below `**`, a tester (a model) also lost files of an unmounted link target, and of a bind mount of the same device, which the check of inodes had noticed.
+- Replaced: These checks missed renamed directories and some mounts. [Changes by others](../changes-by-others.md) has the rule that replaced them.
 - Rejected: Expanding every glob twice doubles the listing on NFS. Failing on any vanished entry refuses a directory in which a program renames temporary files.
 - Cost: Four more `stat` calls per listed directory. A submission is also refused, and must be repeated, if a directory without a match is moved just while it is listed. An unmount that begins and ends between two consecutive system calls is still unnoticed.
-- Test: `InterruptedListingTest`. Only the testers' scripts cover the checks within a page, which has no point at which a test can pause it.

@@ -9,10 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -26,9 +24,7 @@ public final class DirectoryListing {
 
     /**
      * Returns up to {@code maxCount} entries whose file URIs start with {@code prefix} and sort
-     * after {@code startAfter}. The page's token is the URI of its last entry. If the listed
-     * directory vanishes meanwhile, as by an unmount, the page starts again instead of omitting
-     * some entries.
+     * after {@code startAfter}. The page's token is the URI of its last entry.
      */
     public static ListPage listPage(
             String prefix, boolean recursive, String startAfter, int maxCount) throws IOException {
@@ -36,9 +32,6 @@ public final class DirectoryListing {
         // again once its type is known, so that only the entries of this page need a stat call.
         PriorityQueue<String> pendingUris = new PriorityQueue<>(StorageUris.NAME_ORDER);
         String rootUri = prefix.substring(0, prefix.lastIndexOf('/') + 1);
-        Optional<DirectoryIdentity> root =
-                DirectoryIdentity.findIdentity(StorageUris.getPath(rootUri));
-        Map<Path, DirectoryIdentity> subdirectories = new HashMap<>();
         Set<String> undecodableUris = new HashSet<>();
         addChildren(rootUri, prefix, startAfter, pendingUris, undecodableUris);
         List<ObjectInfo> objects = new ArrayList<>();
@@ -54,21 +47,14 @@ public final class DirectoryListing {
             if (uri.endsWith("/")) {
                 if (recursive && !isLinkCycle(path)) {
                     addChildren(uri, prefix, startAfter, pendingUris, undecodableUris);
-                    checkNestedVolume(path, subdirectories);
                 } else if (!recursive && isAfterStart) {
                     directoryUris.add(uri);
                     lastUri = uri;
                 }
-                if (recursive && root.filter(DirectoryIdentity::hasChanged).isPresent()) {
-                    return listPage(prefix, recursive, startAfter, maxCount);
-                }
                 continue;
             }
             Optional<ObjectInfo> file = LocalFiles.findFile(path);
-            Optional<DirectoryIdentity> directory =
-                    file.isPresent() ? Optional.empty() : DirectoryIdentity.findIdentity(path);
-            if (directory.isPresent()) {
-                subdirectories.put(path, directory.get());
+            if (file.isEmpty() && Files.isDirectory(path)) {
                 pendingUris.add(uri + "/");
             } else if (isAfterStart && file.isPresent()) {
                 objects.add(new ObjectInfo(uri, file.get().length(), file.get().etag()));
@@ -78,22 +64,9 @@ public final class DirectoryListing {
                             || Files.exists(path, LinkOption.NOFOLLOW_LINKS))) {
                 objects.add(new ObjectInfo(uri, 0, ""));
                 lastUri = uri;
-            } else if (file.isEmpty() && root.filter(DirectoryIdentity::hasChanged).isPresent()) {
-                return listPage(prefix, recursive, startAfter, maxCount);
-            } else if (file.isEmpty()) {
-                checkNestedVolume(path, subdirectories);
             }
         }
         return new ListPage(objects, directoryUris, null);
-    }
-
-    /** An unmount uncovers a directory on another device, unlike a deletion. */
-    private static void checkNestedVolume(Path path, Map<Path, DirectoryIdentity> subdirectories)
-            throws DirectoryIdentity.ChangedException {
-        DirectoryIdentity ancestor = subdirectories.get(LocalFiles.findExistingAncestor(path));
-        if (ancestor != null && ancestor.hasAnotherDevice()) {
-            throw new DirectoryIdentity.ChangedException(ancestor.directory());
-        }
     }
 
     private static void addChildren(

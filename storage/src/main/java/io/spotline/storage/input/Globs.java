@@ -1,6 +1,5 @@
 package io.spotline.storage.input;
 
-import io.spotline.storage.directory.DirectoryIdentity;
 import io.spotline.storage.directory.DirectoryObjectStore;
 import io.spotline.storage.directory.LocalInputs;
 import io.spotline.storage.manifest.OutputLayout;
@@ -17,7 +16,9 @@ import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreAccessDeniedException;
 import io.spotline.storage.output.DestinationClaim;
 import io.spotline.storage.output.ListedOutput;
+import io.spotline.storage.output.MountTable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,6 +50,12 @@ public final class Globs {
     private record Listing(
             SortedMap<String, ObjectInfo> objects, SortedSet<String> directoryUris) {}
 
+    /**
+     * Ends the expansions while files are being added. One outage that hides a file from all four
+     * spans the second and third, which then agree.
+     */
+    private static final int MAX_EXPANSION_COUNT = 4;
+
     private final ObjectStore store;
     private final DeniedManifests deniedManifests;
     private final PlainDirectories plainDirectories;
@@ -62,8 +69,7 @@ public final class Globs {
     private final SortedSet<String> unlistedMatchUris = new TreeSet<>();
     private final Set<String> listedUris = new HashSet<>();
     private final Map<String, IOException> errorsByUri = new HashMap<>();
-    // The last local directory that existed at the start of its listing.
-    private Optional<DirectoryIdentity> listedDirectory = Optional.empty();
+    private final Set<String> listedDirectoryUris = new HashSet<>();
     // The state of the current alternative.
     private InputNames names = new InputNames("");
     private boolean hasMatch;
@@ -97,42 +103,10 @@ public final class Globs {
             PlainDirectories plainDirectories,
             Consumer<String> outputListener)
             throws IOException {
-        Globs expansion = new Globs(store, plainDirectories);
-        // Alternatives that differ only after a wildcard, as in *.{fq,fastq}, need one match in
-        // all.
-        Map<String, Boolean> hasMatchByPrefix = new LinkedHashMap<>();
-        try {
-            for (String alternative : GlobPattern.expandBraces(glob)) {
-                GlobPattern pattern = GlobPattern.compileGlob(alternative);
-                hasMatchByPrefix.merge(
-                        pattern.literalPrefix() + (pattern.isLiteral() ? "" : "*"),
-                        expansion.addAlternative(alternative),
-                        Boolean::logicalOr);
-            }
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(
-                    "glob=" + glob + " is invalid: " + e.getMessage(), e);
-        } catch (IOException e) {
-            // An automatic repetition would find an empty mount point, and omit its files.
-            if (Objects.requireNonNullElse(e.getCause(), e)
-                    instanceof DirectoryIdentity.ChangedException change) {
-                throw new IllegalArgumentException("glob=" + glob + ": " + change.getMessage(), e);
-            }
-            throw e;
-        }
-        expansion.checkUnlistedMatches(glob);
-        for (Map.Entry<String, String> omission : expansion.omissionCausesByUri.entrySet()) {
-            if (!expansion.matches.containsKey(omission.getKey())) {
-                throw new IllegalArgumentException(
-                        "glob=%s would skip %s, %s"
-                                .formatted(glob, omission.getKey(), omission.getValue()));
-            }
-        }
-        for (Map.Entry<String, Boolean> prefix : hasMatchByPrefix.entrySet()) {
-            if (!prefix.getValue() && !expansion.matches.isEmpty()) {
-                throw new ObjectNotFoundException(prefix.getKey(), null);
-            }
-        }
+        Globs expansion =
+                StorageUris.isS3Uri(glob)
+                        ? findMatches(store, glob, plainDirectories)
+                        : findStableMatches(store, glob, plainDirectories);
         expansion.manifestsByOutputUri.forEach(
                 (uri, manifest) -> manifest.ifPresent(_ -> outputListener.accept(uri)));
         List<ObjectInfo> objects = new ArrayList<>();
@@ -152,6 +126,85 @@ public final class Globs {
                             pinned.uri(), pinned.length(), pinned.etag(), object.logicalUri()));
         }
         return List.copyOf(objects);
+    }
+
+    /**
+     * A local listing is no snapshot: it misses a directory that is renamed or unmounted meanwhile,
+     * and no error tells that from a deletion. So the glob is expanded until two results agree.
+     */
+    private static Globs findStableMatches(
+            ObjectStore store, String glob, PlainDirectories plainDirectories) throws IOException {
+        List<Path> initialMountPoints = MountTable.SYSTEM.readActiveMountPoints();
+        Globs previous = findMatches(store, glob, plainDirectories);
+        for (int expansionCount = 2; ; expansionCount++) {
+            Globs current = findMatches(store, glob, plainDirectories);
+            for (String uri : previous.matches.keySet()) {
+                if (!current.matches.containsKey(uri)) {
+                    throw createInterruptionException(glob, uri);
+                }
+            }
+            if (current.matches.size() == previous.matches.size()
+                    || expansionCount == MAX_EXPANSION_COUNT) {
+                current.checkMountPoints(glob, initialMountPoints);
+                return current;
+            }
+            previous = current;
+        }
+    }
+
+    /** Refuses the loss of a volume in a listed directory, even before any of its files matched. */
+    private void checkMountPoints(String glob, List<Path> initialMountPoints) throws IOException {
+        Set<Path> lostPoints = new HashSet<>(initialMountPoints);
+        MountTable.SYSTEM.readActiveMountPoints().forEach(lostPoints::remove);
+        for (Path lostPoint : lostPoints) {
+            for (String uri : listedDirectoryUris) {
+                Path directory = StorageUris.getPath(StorageUris.resolveLinks(uri));
+                if (lostPoint.startsWith(directory) || directory.startsWith(lostPoint)) {
+                    throw createInterruptionException(glob, lostPoint.toString());
+                }
+            }
+        }
+    }
+
+    /** A client repeats a request after an I/O error, and would then omit the same files. */
+    private static IllegalArgumentException createInterruptionException(String glob, String name) {
+        return new IllegalArgumentException(
+                "glob=%s: %s was unmounted, moved or deleted during the listing"
+                        .formatted(glob, name));
+    }
+
+    private static Globs findMatches(
+            ObjectStore store, String glob, PlainDirectories plainDirectories) throws IOException {
+        Globs expansion = new Globs(store, plainDirectories);
+        // Alternatives that differ only after a wildcard, as in *.{fq,fastq}, need one match in
+        // all.
+        Map<String, Boolean> hasMatchByPrefix = new LinkedHashMap<>();
+        try {
+            for (String alternative : GlobPattern.expandBraces(glob)) {
+                GlobPattern pattern = GlobPattern.compileGlob(alternative);
+                hasMatchByPrefix.merge(
+                        pattern.literalPrefix() + (pattern.isLiteral() ? "" : "*"),
+                        expansion.addAlternative(alternative),
+                        Boolean::logicalOr);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "glob=" + glob + " is invalid: " + e.getMessage(), e);
+        }
+        expansion.checkUnlistedMatches(glob);
+        for (Map.Entry<String, String> omission : expansion.omissionCausesByUri.entrySet()) {
+            if (!expansion.matches.containsKey(omission.getKey())) {
+                throw new IllegalArgumentException(
+                        "glob=%s would skip %s, %s"
+                                .formatted(glob, omission.getKey(), omission.getValue()));
+            }
+        }
+        for (Map.Entry<String, Boolean> prefix : hasMatchByPrefix.entrySet()) {
+            if (!prefix.getValue() && !expansion.matches.isEmpty()) {
+                throw new ObjectNotFoundException(prefix.getKey(), null);
+            }
+        }
+        return expansion;
     }
 
     /** Users put derived files into a local output, which a glob may read apart from the output. */
@@ -228,8 +281,6 @@ public final class Globs {
             if (pattern.matchesPath(uri.substring(directoryUri.length(), uri.length() - 1))
                     && names.classifyFile(uri, 1) != InputNames.Kind.AUXILIARY) {
                 addMatches(uri, isLastSegment ? "" : segments[1]);
-                // The link's volume can have been unmounted since the listing.
-                recordDanglingLink(uri.substring(0, uri.length() - 1));
             }
         }
     }
@@ -328,14 +379,8 @@ public final class Globs {
 
     private Listing listEntries(String directoryUri, GlobPattern pattern) throws IOException {
         String prefix = directoryUri + pattern.literalPrefix();
-        checkListedDirectory();
-        if (!StorageUris.isS3Uri(directoryUri)) {
-            listedDirectory =
-                    DirectoryIdentity.findIdentity(StorageUris.getPath(directoryUri))
-                            .or(() -> listedDirectory);
-        }
+        listedDirectoryUris.add(directoryUri);
         ListPage page = store.listAllPages(prefix, pattern.isRecursive());
-        checkListedDirectory();
         Listing listing = new Listing(new TreeMap<>(), new TreeSet<>(page.directoryUris()));
         for (ObjectInfo object : page.objects()) {
             // A key that ends in a slash marks a directory.
@@ -371,13 +416,6 @@ public final class Globs {
             }
         }
         return listing;
-    }
-
-    /** Without its volume, every directory of a glob would look empty. */
-    private void checkListedDirectory() throws IOException {
-        if (listedDirectory.isPresent()) {
-            listedDirectory.get().checkUnchanged();
-        }
     }
 
     /** Outputs can be nested, and can have real objects beside the files of their manifests. */

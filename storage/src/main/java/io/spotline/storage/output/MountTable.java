@@ -18,7 +18,7 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
      */
     public Optional<Path> findBareMountPoint(Path path) throws IOException {
         Path target = StagingDirectory.resolveTarget(path);
-        List<Path> activePoints = readMountPoints(activeMountsFile);
+        List<Path> activePoints = readActiveMountPoints();
         for (Path configuredPoint : readMountPoints(configuredMountsFile)) {
             // A lookup on an unrelated volume could block on its file server.
             if (activePoints.stream()
@@ -36,6 +36,10 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
             }
         }
         return Optional.empty();
+    }
+
+    public List<Path> readActiveMountPoints() throws IOException {
+        return readMountPoints(activeMountsFile);
     }
 
     private static List<Path> readMountPoints(Path file) throws IOException {
