@@ -7,5 +7,5 @@
   3. A consumer removes only `_SUCCESS` at that time. It is written again.
   4. Files are deleted between the last check and the copy of `_SUCCESS`. The export exits with 0 and leaves the marker, as in 0.3.0.
 - Cause: (1) `OutputExporter.writeMarkers` checks all files after the manifest, and `withdrawMarkers` ignores an existing `_SUCCESS`. (2, 3) `StagedMarkers.writeMarker` ignores the success of its copy. (4) Since 6d9be00f, only the claim is checked after `_SUCCESS`.
-- Fix: None was attempted.
-- Test: `ExportContract.keepsTheMarkersOfAConcurrentExportAfterAConsumerRemovesAFile` (1), `writesAConsumedSuccessMarkerOnlyOnce` (3) and `leavesNoSuccessMarkerIfAFileIsDeletedBeforeItsCopy` (4) are expected to fail. Case 2 has no test of its own.
+- Fix: Cases 1 to 3 are fixed, and case 4 is undecidable; see [changes by others](../changes-by-others.md).
+- Test: `ExportContract.keepsTheMarkersOfAConcurrentExportAfterAConsumerRemovesAFile` (1), `writesAConsumedSuccessMarkerOnlyOnce` (3) and `leavesNoSuccessMarkerIfAFileIsDeletedBeforeItsCopy` (4) cover them; the last is expected to fail. Case 2 has no test of its own.

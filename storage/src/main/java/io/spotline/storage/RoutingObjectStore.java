@@ -60,13 +60,11 @@ abstract class RoutingObjectStore implements ObjectStore {
     }
 
     @Override
-    public void copyIfSourceExists(String sourceUri, String uri) throws IOException {
+    public boolean copyIfSourceExists(String sourceUri, String uri) throws IOException {
         ObjectStore store = selectStore(uri);
-        if (store.equals(selectStore(sourceUri))) {
-            store.copyIfSourceExists(sourceUri, uri);
-        } else {
-            ObjectStore.super.copyIfSourceExists(sourceUri, uri);
-        }
+        return store.equals(selectStore(sourceUri))
+                ? store.copyIfSourceExists(sourceUri, uri)
+                : ObjectStore.super.copyIfSourceExists(sourceUri, uri);
     }
 
     @Override

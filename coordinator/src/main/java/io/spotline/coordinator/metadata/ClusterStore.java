@@ -146,13 +146,8 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public void copyIfSourceExists(String sourceUri, String uri) throws IOException {
-        sendChecked(
-                uri,
-                () -> {
-                    store.copyIfSourceExists(sourceUri, uri);
-                    return true;
-                });
+    public boolean copyIfSourceExists(String sourceUri, String uri) throws IOException {
+        return sendChecked(uri, () -> store.copyIfSourceExists(sourceUri, uri));
     }
 
     /**

@@ -126,7 +126,7 @@ class MarkerCreatorTest {
     }
 
     @Test
-    @ExpectedToFail("The bare mount point counts as the job's volume")
+    @ExpectedToFail("A late mount equals one that covers the job's directory for a while")
     void marksTheVolumeThatIsMountedAfterTheSubmission() throws IOException {
         Files.createDirectory(directory.resolve("volume"));
         unmountVolume();

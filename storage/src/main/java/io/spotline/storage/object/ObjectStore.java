@@ -147,15 +147,18 @@ public interface ObjectStore extends AutoCloseable {
      * Copies a small object to {@code uri}, unless {@code sourceUri} is absent. Within one S3
      * endpoint that is one request, so the deletion of the source prevents even a delayed write. An
      * existing object stays, except on servers that ignore the condition of a copy.
+     *
+     * @return false if the source was absent; otherwise {@code uri} has existed
      */
-    default void copyIfSourceExists(String sourceUri, String uri) throws IOException {
+    default boolean copyIfSourceExists(String sourceUri, String uri) throws IOException {
         byte[] content;
         try {
             content = readBytes(sourceUri);
         } catch (ObjectNotFoundException _) {
-            return;
+            return false;
         }
         putIfAbsent(uri, content);
+        return true;
     }
 
     /** Starts to create or replace an object of {@code length} bytes. */

@@ -7,11 +7,13 @@ import io.spotline.storage.object.GlobPattern;
 import io.spotline.storage.object.IndexFiles;
 import io.spotline.storage.object.InputNames;
 import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreUnavailableException;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -122,29 +124,52 @@ public final class OutputExporter {
                 }
                 copyFiles(missingFiles, sourcesByPath);
             }
-            checkDestination(sourcesByPath.keySet());
-            // Those of a process that was killed.
-            store.abortUploads(
-                    prefix, uri -> sourcesByPath.containsKey(uri.substring(prefix.length())));
-            writeMarkers(markers, manifestJson, sourcesByPath.keySet());
+            if (missingFiles.isEmpty() && copiesByPath.containsKey(SUCCESS_MARKER_NAME)) {
+                // That marker is older than this export, so it does not excuse a changed file.
+                checkDestination(sourcesByPath.keySet());
+            }
+            completeExport(markers, manifestJson, sourcesByPath.keySet());
             markers.deleteAllStagedObjects();
         }
         return findProgress().orElseThrow();
     }
 
-    private void writeMarkers(StagedMarkers markers, byte[] manifestJson, Set<String> paths)
+    /**
+     * The success marker ends the export, whichever process writes it: from then on a consumer may
+     * move or add files.
+     */
+    private void completeExport(StagedMarkers markers, byte[] manifestJson, Set<String> paths)
             throws IOException {
+        boolean hasStartedMarkers = false;
         try {
-            if (!markers.writeMarker(
-                    OutputLayout.MANIFEST_NAME, manifestJson, () -> checkDestination(paths))) {
+            checkDestination(paths);
+            // Those of a process that was killed.
+            store.abortUploads(prefix, uri -> paths.contains(uri.substring(prefix.length())));
+            hasStartedMarkers = true;
+            markers.writeMarker(OutputLayout.MANIFEST_NAME, manifestJson);
+            checkManifest(manifestJson);
+            markers.writeMarker(SUCCESS_MARKER_NAME, new byte[0]);
+            checkClaim();
+        } catch (OutputConflictException e) {
+            if (isComplete() && !isOtherCommit(OutputManifest.findManifest(store, prefix))) {
+                return;
+            }
+            if (hasStartedMarkers) {
+                // A deletion in progress can have missed the staged object.
+                withdrawMarkers();
+            }
+            throw e;
+        }
+    }
+
+    private void checkManifest(byte[] manifestJson) throws IOException {
+        try {
+            if (!Arrays.equals(
+                    store.readBytes(prefix + OutputLayout.MANIFEST_NAME), manifestJson)) {
                 throw new OutputConflictException(prefix, "it has the manifest of another commit");
             }
-            // Once this marker exists, a consumer may move or add files.
-            markers.writeMarker(SUCCESS_MARKER_NAME, new byte[0], this::checkClaim);
-        } catch (OutputConflictException e) {
-            // A deletion in progress can have missed the staged object.
-            withdrawMarkers();
-            throw e;
+        } catch (ObjectNotFoundException _) {
+            throw new OutputConflictException(prefix, "its manifest was deleted during the export");
         }
     }
 
@@ -307,7 +332,7 @@ public final class OutputExporter {
     private Map<String, ObjectInfo> claimDestination() throws IOException {
         new CommittedOutputs(store).checkWritable(prefix + DestinationClaim.NAME);
         Optional<OutputManifest> present = OutputManifest.findManifest(store, prefix);
-        if (present.filter(other -> !other.commitId().equals(manifest.commitId())).isPresent()) {
+        if (isOtherCommit(present)) {
             throw new OutputConflictException(prefix, "it has the manifest of another commit");
         }
         // A deletion misses the markers that this export has written since its listing.
@@ -330,6 +355,10 @@ public final class OutputExporter {
         }
         claim.acquireClaim();
         return listDestination();
+    }
+
+    private boolean isOtherCommit(Optional<OutputManifest> present) {
+        return present.filter(other -> !other.commitId().equals(manifest.commitId())).isPresent();
     }
 
     /** Returns the destination's objects, by their paths. */

@@ -498,8 +498,7 @@ public final class OutputPublisher {
         // Links, not renames: the attempts stay complete for a concurrent or later leader.
         try (var staging = new StagingDirectory(attemptsDirectory, manifest, outputDirectory)) {
             for (OutputManifest.Entry file : manifest.files()) {
-                Files.createLink(
-                        staging.resolveFile(file), attemptsDirectory.resolve(file.object()));
+                staging.linkFile(file, attemptsDirectory.resolve(file.object()));
             }
             return staging.keepDirectory();
         }

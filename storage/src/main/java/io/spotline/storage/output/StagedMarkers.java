@@ -1,12 +1,10 @@
 package io.spotline.storage.output;
 
 import io.spotline.storage.object.ObjectInfo;
-import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StoreAccessDeniedException;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -59,24 +57,22 @@ final class StagedMarkers implements AutoCloseable {
     }
 
     /**
-     * Creates the object {@code name} unless it exists, and returns whether it now has {@code
-     * content}. The destination is checked before the write, and with {@code finalCheck} after it.
+     * Creates the object {@code name} unless it exists, after a check of the destination. A
+     * consumer can delete it at once, so it is not read back.
      */
-    boolean writeMarker(String name, byte[] content, DestinationCheck finalCheck)
-            throws IOException {
+    void writeMarker(String name, byte[] content) throws IOException {
         String uri = prefix + name;
         // Each concurrent export can delete the staged object once.
         for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
-            try {
-                boolean hasContent = Arrays.equals(store.readBytes(uri), content);
-                finalCheck.checkDestination();
-                return hasContent;
-            } catch (ObjectNotFoundException _) {
-                stageMarker(name, content);
-                // Proves that the staged object precedes any deletion of the claim or the files.
-                check.checkDestination();
-                store.copyIfSourceExists(
-                        Objects.requireNonNull(stagedUrisByName.remove(name)), uri);
+            if (store.findObject(uri).isPresent()) {
+                return;
+            }
+            stageMarker(name, content);
+            // Proves that the staged object precedes any deletion of the claim or the files.
+            check.checkDestination();
+            if (store.copyIfSourceExists(
+                    Objects.requireNonNull(stagedUrisByName.remove(name)), uri)) {
+                return;
             }
         }
         throw new StorageException(

@@ -16,6 +16,7 @@ import java.nio.file.AccessMode;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A private directory that is filled and then renamed to an output directory.
@@ -41,6 +43,8 @@ final class StagingDirectory implements AutoCloseable {
     private final Path root;
     private final OutputManifest manifest;
     private final Set<Path> directories = new LinkedHashSet<>();
+    // The output's group, if the directory in which the files were written has another.
+    private final @Nullable Object replacementGroupId;
     private boolean isKept;
 
     /** Takes the permissions of {@code outputDirectory}, if that exists. */
@@ -49,6 +53,12 @@ final class StagingDirectory implements AutoCloseable {
         this.manifest = manifest;
         root = parentDirectory.resolve(NAME_PREFIX + UUID.randomUUID());
         createDirectoryLike(outputDirectory, root);
+        Object groupId = Files.getAttribute(root, "unix:gid");
+        replacementGroupId =
+                Files.isDirectory(outputDirectory)
+                                && !groupId.equals(Files.getAttribute(parentDirectory, "unix:gid"))
+                        ? groupId
+                        : null;
         directories.add(root);
         Set<String> relativePaths = new LinkedHashSet<>(manifest.outputs());
         manifest.files().forEach(file -> relativePaths.add(FileLists.getDirectory(file.path())));
@@ -94,6 +104,18 @@ final class StagingDirectory implements AutoCloseable {
 
     Path resolveFile(OutputManifest.Entry file) {
         return root.resolve(file.path());
+    }
+
+    /** Adds {@code file} as a hard link to {@code source}. */
+    void linkFile(OutputManifest.Entry file, Path source) throws IOException {
+        Path link = Files.createLink(resolveFile(file), source);
+        if (replacementGroupId != null) {
+            try {
+                Files.setAttribute(link, "unix:gid", replacementGroupId, LinkOption.NOFOLLOW_LINKS);
+            } catch (FileSystemException _) {
+                // Only a leader that may assign groups gives the attempts directory another one.
+            }
+        }
     }
 
     /** Follows symbolic links as far as {@code directory} exists. */

@@ -203,7 +203,7 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public void copyIfSourceExists(String sourceUri, String uri) throws IOException {
+    public boolean copyIfSourceExists(String sourceUri, String uri) throws IOException {
         CopyObjectRequest request =
                 CopyObjectRequest.builder()
                         .sourceBucket(StorageUris.getBucket(sourceUri))
@@ -212,7 +212,7 @@ public final class S3ObjectStore implements ObjectStore {
                         .destinationKey(StorageUris.getKey(uri))
                         .ifNoneMatch("*")
                         .build();
-        requests.sendWithRetries(
+        return requests.sendWithRetries(
                 uri,
                 _ -> {
                     try {
@@ -223,7 +223,7 @@ public final class S3ObjectStore implements ObjectStore {
                         if (e.statusCode() != 404 && e.statusCode() != 412) {
                             throw e;
                         }
-                        return false;
+                        return e.statusCode() == 412;
                     }
                 });
     }

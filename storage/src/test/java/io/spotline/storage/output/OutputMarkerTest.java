@@ -11,7 +11,10 @@ import static io.spotline.storage.output.PosixAcls.USER_TAG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
+import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.output.PosixAcls.Principal;
 import java.io.IOException;
@@ -151,13 +154,24 @@ class OutputMarkerTest {
     }
 
     @Test
-    @ExpectedToFail("A mode has one group, which the parent's writers need")
     void keepsTheOutputGroupWithoutAnAcl() throws IOException {
-        Path attempts = createOutput("0:50:2775", "0:60:2750");
+        Path outputDirectory = createOutput("0:50:2775", "0:60:2750");
+        String outputUri = StorageUris.formatFileUri(outputDirectory);
+        OutputMarker.addWritersWithoutAcl(directory, createAttempts(outputDirectory));
+        byte[] content = {1};
+        OutputCommit.Part part = OutputCommit.Part.describeContent(1, content);
 
-        OutputMarker.addWritersWithoutAcl(directory, attempts);
+        try (ObjectStore store = ObjectStores.createDefault()) {
+            store.putBytes(OutputLayout.getAttemptUri(outputUri, 1, "rows", "", 0, 1), content);
+            new OutputPublisher(store)
+                    .publishOutput(
+                            new OutputCommit(
+                                    outputUri,
+                                    1,
+                                    List.of(new OutputCommit.Output("rows", "", List.of(part)))));
+        }
 
-        assertThat(Files.getAttribute(Files.createFile(attempts.resolve("part")), "unix:gid"))
+        assertThat(Files.getAttribute(outputDirectory.resolve("rows/part-00000"), "unix:gid"))
                 .isEqualTo(60);
     }
 

@@ -420,32 +420,24 @@ interface ExportContract extends AssembledFilesContract {
     }
 
     @Test
-    @ExpectedToFail("The file check after the manifest ignores an existing success marker")
     default void keepsTheMarkersOfAConcurrentExportAfterAConsumerRemovesAFile() throws IOException {
         commitOutput("out", 1);
         String prefix = getBaseUri() + "plain/";
 
-        var _ =
-                catchThrowable(
-                        () ->
-                                exportThroughProxy(
-                                        (_, method, arguments) -> {
-                                            Object result = invokeStore(method, arguments);
-                                            if (isWriteOf(
-                                                    prefix + "_manifest.json", method, arguments)) {
-                                                exportOutput("out", "plain");
-                                                getStore()
-                                                        .deleteObject(
-                                                                prefix + "counts/part-00001.tsv");
-                                            }
-                                            return result;
-                                        }));
+        exportThroughProxy(
+                (_, method, arguments) -> {
+                    Object result = invokeStore(method, arguments);
+                    if (isWriteOf(prefix + "_manifest.json", method, arguments)) {
+                        exportOutput("out", "plain");
+                        getStore().deleteObject(prefix + "counts/part-00001.tsv");
+                    }
+                    return result;
+                });
 
         assertThat(listPaths("plain")).contains("_SUCCESS", "_manifest.json");
     }
 
     @Test
-    @ExpectedToFail("A marker that is absent after its successful copy is copied again")
     default void writesAConsumedSuccessMarkerOnlyOnce() throws IOException {
         commitOutput("out", 1);
         String markerUri = getBaseUri() + "plain/_SUCCESS";
@@ -464,7 +456,7 @@ interface ExportContract extends AssembledFilesContract {
     }
 
     @Test
-    @ExpectedToFail("Only the claim is checked after the copy of the success marker")
+    @ExpectedToFail("A deletion just before the success marker equals that of a consumer after it")
     default void leavesNoSuccessMarkerIfAFileIsDeletedBeforeItsCopy() throws IOException {
         commitOutput("out", 1);
         String prefix = getBaseUri() + "plain/";
