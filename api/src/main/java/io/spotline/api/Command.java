@@ -1,8 +1,9 @@
 package io.spotline.api;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 
 /**
  * An external program for {@link Dataset#pipe} and {@link KeyedDataset#pipeByKey}. It must be
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
  * @param coreCount the number of a worker's slots that a task with this command occupies
  * @param memoryBytes the memory that a worker reserves for each process
  * @param timeout the longest running time of one process, or zero for no limit
+ * @param sideDirectories trees of files that the program finds in its working directory
+ * @param isTraced whether the files that the program reads are recorded, for reuse of its results
  */
 public record Command(
         List<String> arguments,
@@ -21,12 +24,26 @@ public record Command(
         long batchBytes,
         int coreCount,
         long memoryBytes,
-        Duration timeout) {
+        Duration timeout,
+        List<SideDirectory> sideDirectories,
+        boolean isTraced) {
     public static final long DEFAULT_BATCH_BYTES = 256 << 20;
+
+    /** The files below {@code uri}, which a program finds in the subdirectory {@code name}. */
+    public record SideDirectory(String uri, String name) {
+        public SideDirectory {
+            if (uri.isBlank() || name.matches("\\.{0,2}") || name.contains("/")) {
+                throw new IllegalArgumentException(
+                        "the side directory with uri=\"%s\" and name=\"%s\" needs a URI, and a name other than . or .. without a slash"
+                                .formatted(uri, name));
+            }
+        }
+    }
 
     public Command {
         arguments = List.copyOf(arguments);
         sideFileGlobs = List.copyOf(sideFileGlobs);
+        sideDirectories = List.copyOf(sideDirectories);
         if (arguments.isEmpty() || arguments.getFirst().isEmpty()) {
             throw new IllegalArgumentException("arguments=" + arguments + " lacks a program");
         }
@@ -49,6 +66,25 @@ public record Command(
         }
     }
 
+    /** A command with the defaults of {@link #create} for the other components. */
+    public Command(
+            List<String> arguments,
+            List<String> sideFileGlobs,
+            long batchBytes,
+            int coreCount,
+            long memoryBytes,
+            Duration timeout) {
+        this(
+                arguments,
+                sideFileGlobs,
+                batchBytes,
+                coreCount,
+                memoryBytes,
+                timeout,
+                List.of(),
+                true);
+    }
+
     /** A command with one core, no reserved memory and no timeout. */
     public Command(List<String> arguments, List<String> sideFileGlobs, long batchBytes) {
         this(arguments, sideFileGlobs, batchBytes, 1, 0, Duration.ZERO);
@@ -60,17 +96,27 @@ public record Command(
 
     /** Adds the files that match {@code glob}, under their names and without decompression. */
     public Command withSideFiles(String glob) {
-        List<String> globs = Stream.concat(sideFileGlobs.stream(), Stream.of(glob)).toList();
-        return new Command(arguments, globs, batchBytes, coreCount, memoryBytes, timeout);
+        return createCopy(copy -> copy.sideFileGlobs.add(glob));
+    }
+
+    /** Adds a directory with all files below it, under the last name of {@code uri}. */
+    public Command withSideDirectory(String uri) {
+        String path = uri.replaceFirst("/+$", "");
+        return withSideDirectory(uri, path.substring(path.lastIndexOf('/') + 1));
+    }
+
+    /** Like {@link #withSideDirectory(String)}, under another {@code name}. */
+    public Command withSideDirectory(String uri, String name) {
+        return createCopy(copy -> copy.sideDirectories.add(new SideDirectory(uri, name)));
     }
 
     public Command withBatchBytes(long batchBytes) {
-        return new Command(arguments, sideFileGlobs, batchBytes, coreCount, memoryBytes, timeout);
+        return createCopy(copy -> copy.batchBytes = batchBytes);
     }
 
     /** States how many cores a process uses. Its arguments must set its thread count to match. */
     public Command withCores(int coreCount) {
-        return new Command(arguments, sideFileGlobs, batchBytes, coreCount, memoryBytes, timeout);
+        return createCopy(copy -> copy.coreCount = coreCount);
     }
 
     /**
@@ -78,7 +124,7 @@ public record Command(
      * --command-memory}. It does not measure or limit their actual use.
      */
     public Command withMemoryBytes(long memoryBytes) {
-        return new Command(arguments, sideFileGlobs, batchBytes, coreCount, memoryBytes, timeout);
+        return createCopy(copy -> copy.memoryBytes = memoryBytes);
     }
 
     /**
@@ -87,6 +133,40 @@ public record Command(
      * hang.
      */
     public Command withTimeout(Duration timeout) {
-        return new Command(arguments, sideFileGlobs, batchBytes, coreCount, memoryBytes, timeout);
+        return createCopy(copy -> copy.timeout = timeout);
+    }
+
+    /** For a program that uses ptrace or setuid. No later job reuses its results. */
+    public Command withoutTracing() {
+        return createCopy(copy -> copy.isTraced = false);
+    }
+
+    private Command createCopy(Consumer<Builder> change) {
+        Builder builder = new Builder();
+        change.accept(builder);
+        return builder.buildCommand();
+    }
+
+    /** Starts with the components of the enclosing command. */
+    private final class Builder {
+        final List<String> sideFileGlobs = new ArrayList<>(sideFileGlobs());
+        final List<SideDirectory> sideDirectories = new ArrayList<>(sideDirectories());
+        long batchBytes = batchBytes();
+        int coreCount = coreCount();
+        long memoryBytes = memoryBytes();
+        Duration timeout = timeout();
+        boolean isTraced = isTraced();
+
+        Command buildCommand() {
+            return new Command(
+                    arguments,
+                    sideFileGlobs,
+                    batchBytes,
+                    coreCount,
+                    memoryBytes,
+                    timeout,
+                    sideDirectories,
+                    isTraced);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.spotline.execution;
 
+import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.execution.task.OutputStore;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.partition.Compression;
@@ -44,8 +45,8 @@ abstract class ForwardingEnvironment implements TaskEnvironment {
     }
 
     @Override
-    public Path getSharedScratchDirectory() throws IOException {
-        return environment.getSharedScratchDirectory();
+    public List<SideFileCopy> getSideFiles(int stageIndex) throws IOException {
+        return environment.getSideFiles(stageIndex);
     }
 
     @Override

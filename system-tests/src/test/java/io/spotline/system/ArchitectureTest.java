@@ -13,8 +13,6 @@ import com.tngtech.archunit.core.domain.JavaFieldAccess;
 import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.spotline.execution.pipe.SideFileSource;
-import io.spotline.execution.task.TaskEnvironment;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -79,11 +77,7 @@ class ArchitectureTest {
 
     @Test
     void packagesHaveNoCycles() {
-        slices().matching("io.spotline.(**)")
-                .should()
-                .beFreeOfCycles()
-                .ignoreDependency(TaskEnvironment.class, SideFileSource.class)
-                .check(CLASSES);
+        slices().matching("io.spotline.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

@@ -44,10 +44,10 @@ class HeavyToolIT extends WorkerFaultFixture {
 
     @Test
     void keepsSideFilesFromJobToJobWithinDiskBudget() throws Exception {
-        // The side files' partition and one copy fit, but not two copies or one per process.
-        startWorker("--disk-budget=50m");
+        // One copy fits, but not two copies or one per process.
+        startWorker("--disk-budget=30m");
         Path index = directory.resolve("index");
-        String script = "cat >/dev/null; echo $(stat -c '%i %y' index) $(head -c 3 index)";
+        String script = "cat >/dev/null; echo $(stat -c '%i %w' index) $(head -c 3 index)";
         writeIndex(index, "old");
         Set<String> firstCopy = Set.copyOf(awaitLines(submitTool(script, index, Map.of())));
         assertThat(firstCopy).singleElement().asString().endsWith("old");

@@ -11,6 +11,7 @@ import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.Relays;
 import io.spotline.protocol.message.ShardOrder;
+import io.spotline.protocol.message.SideFilePeers;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.Transfer;
@@ -97,6 +98,7 @@ public final class CommandDispatcher {
         services.shardSender().endWaits();
         registration.addAllShardInventories(context.shards().listShards());
         registration.setShardUsage(context.shards().takeUsage());
+        registration.addAllSideFileKeys(services.sideFiles().listKeys());
         List<PartitionInfo> partitions = context.partitions().listPartitions();
         // Adopted partitions belong to jobs that were started on the previous JVM only.
         Stream.concat(
@@ -136,6 +138,10 @@ public final class CommandDispatcher {
         message.getStartedJobsList().forEach(start -> startJob(start, loadsJobs));
         message.getLostWorkerIdsList().forEach(context.peers()::markPeerLost);
         context.peers().connectNeighbors(message.getNeighborsList());
+        for (SideFilePeers peers : message.getSideFilePeersList()) {
+            peers.getPeersList().forEach(peer -> context.peers().markPeerAlive(peer.getWorkerId()));
+            services.sideFiles().addPeers(peers);
+        }
         if (message.getForwardersCount() > 0) {
             context.peers().setForwarders(message.getForwardersList());
         }

@@ -18,7 +18,6 @@ import io.spotline.worker.disk.PartitionAdoption;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.disk.ShardStore;
-import io.spotline.worker.disk.SideFileCache;
 import io.spotline.worker.job.JvmOwnership;
 import io.spotline.worker.job.LeakMonitor;
 import io.spotline.worker.job.SlotPool;
@@ -26,13 +25,16 @@ import io.spotline.worker.job.SpeedMeter;
 import io.spotline.worker.job.TaskServices;
 import io.spotline.worker.process.Supervisor;
 import io.spotline.worker.shuffle.BroadcastRelay;
+import io.spotline.worker.shuffle.ChunkServer;
 import io.spotline.worker.shuffle.ExternalCpuMeter;
 import io.spotline.worker.shuffle.FetchContext;
 import io.spotline.worker.shuffle.MemoryPool;
 import io.spotline.worker.shuffle.NetworkMeter;
 import io.spotline.worker.shuffle.PartitionServer;
 import io.spotline.worker.shuffle.PeerClient;
+import io.spotline.worker.shuffle.PeerDownloader;
 import io.spotline.worker.shuffle.PeerSettings;
+import io.spotline.worker.sidefile.SideFileCache;
 import io.spotline.worker.store.StoreClient;
 import io.spotline.worker.stripe.ShardSender;
 import java.io.IOException;
@@ -135,6 +137,7 @@ public final class Worker implements AutoCloseable {
                         config.isLoopbackTlsEnabled(),
                         config.zone());
         PeerClient peers = new PeerClient(loop, session, loopTransport, peerSettings);
+        ChunkServer chunks = new ChunkServer();
         server =
                 new PartitionServer(
                         config.credentials(),
@@ -142,6 +145,7 @@ public final class Worker implements AutoCloseable {
                         partitions,
                         shards,
                         jars,
+                        chunks,
                         relay,
                         networkMeter,
                         peers);
@@ -155,7 +159,13 @@ public final class Worker implements AutoCloseable {
                                 session,
                                 store,
                                 jars,
-                                new SideFileCache(loop, directory, partitions),
+                                new SideFileCache(
+                                        loop,
+                                        session,
+                                        directory,
+                                        partitions,
+                                        chunks,
+                                        new PeerDownloader(loop, peers)),
                                 slots,
                                 leaks,
                                 new JvmOwnership(supervisor, leaks, session),

@@ -4,6 +4,7 @@ import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.format.source.CommittedInputs;
 import io.spotline.format.source.InputSplits;
 import io.spotline.format.source.PinnedInputs;
+import io.spotline.format.source.SideFilePlanner;
 import io.spotline.format.source.SplitPlanner;
 import io.spotline.plan.ConditionalStages;
 import io.spotline.plan.InputLimits;
@@ -204,9 +205,13 @@ public final class SubmissionPlanner {
                 continue;
             }
             Source source = graph.getStages(stageIndex).getSource();
-            List<InputSplit> objects = objectsByGlob.get(source.getGlob());
+            String directoryName = source.getSideFiles().getDirectoryName();
+            List<InputSplit> objects =
+                    directoryName.isEmpty()
+                            ? objectsByGlob.get(source.getGlob())
+                            : listInputs(source, localInputs, plainDirectories);
             if (objects == null) {
-                objects = listInputs(source.getGlob(), localInputs, plainDirectories);
+                objects = listInputs(source, localInputs, plainDirectories);
                 objectsByGlob.put(source.getGlob(), objects);
             }
             fileCount += objects.size();
@@ -223,6 +228,7 @@ public final class SubmissionPlanner {
         }
         try {
             plainDirectories.checkReusedDirectories(store);
+            SideFilePlanner.checkPaths(graph);
         } catch (IllegalArgumentException e) {
             throw ErrorCode.INVALID_REQUEST.createException(String.valueOf(e.getMessage()));
         }
@@ -238,11 +244,17 @@ public final class SubmissionPlanner {
     }
 
     private List<InputSplit> listInputs(
-            String glob, LocalInputs localInputs, PlainDirectories plainDirectories)
+            Source source, LocalInputs localInputs, PlainDirectories plainDirectories)
             throws IOException {
+        String glob = source.getGlob();
+        String directoryName = source.getSideFiles().getDirectoryName();
         List<InputSplit> objects;
         try {
-            objects = CommittedInputs.expandGlob(store, glob, localInputs, plainDirectories);
+            objects =
+                    directoryName.isEmpty()
+                            ? CommittedInputs.expandGlob(store, glob, localInputs, plainDirectories)
+                            : SideFilePlanner.listDirectory(
+                                    store, glob, directoryName, localInputs);
         } catch (ObjectNotFoundException e) {
             throw ErrorCode.MISSING_INPUT.createException("input " + glob + ": " + e.getMessage());
         } catch (IllegalArgumentException e) {

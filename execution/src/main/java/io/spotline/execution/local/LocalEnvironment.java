@@ -1,5 +1,6 @@
 package io.spotline.execution.local;
 
+import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.execution.task.OutputStore;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.partition.Compression;
@@ -20,6 +21,7 @@ record LocalEnvironment(
         ObjectStore store,
         IntFunction<List<MemorySegment>> sliceInput,
         Path scratchDirectory,
+        LocalSideFiles sideFiles,
         Path outputFile,
         AtomicBoolean hasFailed)
         implements TaskEnvironment {
@@ -50,8 +52,8 @@ record LocalEnvironment(
     }
 
     @Override
-    public Path getSharedScratchDirectory() {
-        return scratchDirectory;
+    public List<SideFileCopy> getSideFiles(int stageIndex) throws IOException {
+        return sideFiles.getCopies(stageIndex);
     }
 
     @Override

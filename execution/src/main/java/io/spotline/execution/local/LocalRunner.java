@@ -8,6 +8,7 @@ import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.plan.JobLoader;
 import io.spotline.format.partition.Compression;
 import io.spotline.format.source.CommittedInputs;
+import io.spotline.format.source.SideFilePlanner;
 import io.spotline.format.source.SplitPlanner;
 import io.spotline.plan.BucketSample;
 import io.spotline.plan.InputLimits;
@@ -89,6 +90,8 @@ public final class LocalRunner {
     private final ExecutorService executor;
     private final Path outputDirectory;
     private final Path scratchDirectory;
+    private final StageGraph.Builder graph;
+    private final LocalSideFiles sideFiles;
     private final Map<Integer, StageOutput> outputsByStageIndex = new HashMap<>();
     private final Set<String> namedTextOutputs = new HashSet<>();
     private final AtomicBoolean hasFailed = new AtomicBoolean();
@@ -99,6 +102,8 @@ public final class LocalRunner {
         this.outputDirectory = Files.createDirectories(outputDirectory);
         this.scratchDirectory = Files.createTempDirectory(outputDirectory, "_scratch");
         this.store = ObjectStores.createDefault();
+        this.graph = job.getStageGraph().toBuilder().clearStages();
+        this.sideFiles = new LocalSideFiles(graph, store, scratchDirectory);
         this.executor = Executors.newFixedThreadPool(options.threadCount());
     }
 
@@ -138,7 +143,7 @@ public final class LocalRunner {
 
     private List<StageResult> runStages()
             throws TaskFailedException, IOException, InterruptedException {
-        StageGraph.Builder graph = job.getStageGraph().toBuilder().clearStages();
+
         int[] remainingReadCounts = new int[job.getStageGraph().getStagesCount()];
         for (Stage stage : job.getStageGraph().getStagesList()) {
             graph.addStages(stage.hasSource() ? planSource(stage) : stage);
@@ -147,6 +152,7 @@ public final class LocalRunner {
                 Files.createDirectory(outputDirectory.resolve(stage.getOutputName()));
             }
         }
+        SideFilePlanner.checkPaths(graph);
         InputLimits.scaleLimits(graph);
         List<StageResult> results = new ArrayList<>();
         for (Stage stage : graph.getStagesList()) {
@@ -248,9 +254,14 @@ public final class LocalRunner {
         List<InputSplit> objects = new ArrayList<>();
         if (!source.getGlob().isEmpty()) {
             String glob = StorageUris.resolveGlob(source.getGlob(), Path.of(""));
+            String directoryName = source.getSideFiles().getDirectoryName();
+            LocalInputs localInputs = new LocalInputs(store);
             objects.addAll(
-                    CommittedInputs.expandGlob(
-                            store, glob, new LocalInputs(store), new PlainDirectories()));
+                    directoryName.isEmpty()
+                            ? CommittedInputs.expandGlob(
+                                    store, glob, localInputs, new PlainDirectories())
+                            : SideFilePlanner.listDirectory(
+                                    store, glob, directoryName, localInputs));
             if (objects.isEmpty()) {
                 throw new FileNotFoundException("No file matches glob=" + glob);
             }
@@ -339,6 +350,7 @@ public final class LocalRunner {
                         store,
                         index -> inputs.get(index).sliceRange(task.getInputs(index)),
                         scratchDirectory,
+                        sideFiles,
                         file,
                         hasFailed);
         long startNanos = System.nanoTime();
@@ -394,6 +406,7 @@ public final class LocalRunner {
     private void releaseResources() throws IOException {
         hasFailed.set(true);
         executor.close();
+        sideFiles.releaseWatches();
         List.copyOf(outputsByStageIndex.keySet()).forEach(this::releaseOutput);
         try (store) {
             store.deletePrefix(StorageUris.formatFileUri(scratchDirectory) + "/");

@@ -32,7 +32,7 @@ final class CommandDirectory implements Closeable {
     private final CommandLocale locale;
     private final Path root;
     private final Path workingDirectory;
-    private final SideFiles.@Nullable Links sideFiles;
+    private final SideFiles sideFiles;
     private final Path linkDirectory;
     private final SideFileIndex sideFileIndex;
     private @Nullable ProgramDigester digester;
@@ -49,15 +49,13 @@ final class CommandDirectory implements Closeable {
                         context.task().getEnvironment().getScratchDirectory(), "pipe");
         workingDirectory = Files.createDirectory(root.resolve("work"));
         linkDirectory = root.resolve("links");
-        if (command.sideFileGlobs().isEmpty()) {
-            sideFiles = null;
-            sideFileIndex = new SideFileIndex();
-        } else {
-            SideFiles copy = SideFiles.getFiles(context);
-            sideFiles = copy.linkFiles(workingDirectory, Files.createDirectory(linkDirectory));
-            // The replacement of a damaged copy gets a new index.
-            sideFileIndex = context.getSharedTable(copy, SideFileIndex::new);
-        }
+        sideFiles = SideFiles.getFiles(context, command);
+        sideFiles.linkFiles(workingDirectory);
+        sideFiles.linkFiles(Files.createDirectory(linkDirectory));
+        sideFileIndex =
+                SideFiles.listSources(command).isEmpty()
+                        ? new SideFileIndex()
+                        : context.getSharedTable(SideFileIndex.class, SideFileIndex::new);
     }
 
     Path getWorkingDirectory() {
@@ -126,9 +124,7 @@ final class CommandDirectory implements Closeable {
 
     /** The command reads the files itself, so only a check after its exit covers what it read. */
     void verifySideFiles() throws IOException {
-        if (sideFiles != null) {
-            sideFiles.verifyFiles();
-        }
+        sideFiles.verifyFiles();
     }
 
     ChecksummedFile getStandardOutput() {

@@ -4,6 +4,7 @@ import io.spotline.api.Command;
 import io.spotline.api.Dataset;
 import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.pipe.SideFiles;
+import io.spotline.execution.pipe.SideFiles.ContentDigest;
 import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.Source;
 import java.util.List;
@@ -11,24 +12,29 @@ import org.jspecify.annotations.Nullable;
 
 /** What the nodes of {@code pipe} and {@code pipeByKey} have in common. */
 final class CommandNodes {
+    /**
+     * Stands for {@link ContentDigest} in fingerprints, which unfinished jobs keep at an upgrade.
+     */
+    static final String SIDE_FILE_TYPE_DESCRIPTION =
+            "io.spotline.execution.pipe.SideFiles$Chunk[fileName java.lang.String String +, isFirst boolean boolean +, bytes [B byte[] +]";
+
     private CommandNodes() {}
 
     /** Returns the parents of a command's node: {@code input}, and its side files if it has any. */
     static List<Node> addSideFiles(Graph graph, Node input, Command command) {
-        Dataset<SideFiles.Chunk> sideFiles = null;
-        for (String glob : command.sideFileGlobs()) {
-            Source source = Source.newBuilder().setGlob(glob).build();
-            StageReader<SideFiles.Chunk> reader = SideFiles::readChunks;
-            Dataset<SideFiles.Chunk> chunks =
+        Dataset<ContentDigest> sideFiles = null;
+        for (Source source : SideFiles.listSources(command)) {
+            StageReader<ContentDigest> reader = SideFiles::emitDigest;
+            Dataset<ContentDigest> digests =
                     graph.addDataset(
                             "side files",
                             new Operation.Read(source, reader),
-                            SideFiles.Chunk.class,
+                            ContentDigest.class,
                             List.of(),
-                            glob);
-            sideFiles = sideFiles == null ? chunks : sideFiles.union(chunks);
+                            source.getGlob());
+            sideFiles = sideFiles == null ? digests : sideFiles.union(digests);
         }
-        return sideFiles instanceof GraphDataset<SideFiles.Chunk> dataset
+        return sideFiles instanceof GraphDataset<ContentDigest> dataset
                 ? List.of(input, dataset.node)
                 : List.of(input);
     }
@@ -44,6 +50,9 @@ final class CommandNodes {
                 + command.sideFileGlobs()
                 + ", batchBytes="
                 + command.batchBytes()
+                + (command.sideDirectories().isEmpty()
+                        ? ""
+                        : ", sideDirectories=" + command.sideDirectories())
                 + "]";
     }
 

@@ -10,6 +10,7 @@ import io.spotline.api.Dataset;
 import io.spotline.api.FileSink;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.capture.OperatorFunctions;
+import io.spotline.execution.pipe.SideFiles;
 import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.format.codec.DataType;
 import io.spotline.format.sink.LineFormat;
@@ -70,7 +71,9 @@ final class Graph {
     boolean hasHeaderDefinitions;
 
     private final List<Node> nodes = new ArrayList<>();
-    private final Map<Class<?>, String> typeDescriptions = new HashMap<>();
+    private final Map<Class<?>, String> typeDescriptions =
+            new HashMap<>(
+                    Map.of(SideFiles.ContentDigest.class, CommandNodes.SIDE_FILE_TYPE_DESCRIPTION));
     private final Set<String> outputNames = new HashSet<>();
     private long broadcastLimitBytes = DEFAULT_BROADCAST_LIMIT_BYTES;
     private boolean hasDefaultBroadcastLimit = true;

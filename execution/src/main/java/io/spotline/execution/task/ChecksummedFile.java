@@ -102,14 +102,9 @@ public final class ChecksummedFile {
         return new VerifyingStream(path);
     }
 
-    /** Throws unless {@code link}, a hard link to the file, has exactly the appended bytes. */
-    public void verifyLink(Path link) throws IOException {
-        try (VerifyingStream input = new VerifyingStream(link)) {
-            while (input.readBlock()) {}
-        }
-    }
-
-    /** Like {@link #verifyLink}, through a descriptor of the file, which stays open. */
+    /**
+     * Throws unless the file of {@code channel}, which stays open, has exactly the appended bytes.
+     */
     public void verifyChannel(FileChannel channel) throws IOException {
         VerifyingStream input =
                 new VerifyingStream(

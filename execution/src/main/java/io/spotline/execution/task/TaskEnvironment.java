@@ -1,6 +1,6 @@
 package io.spotline.execution.task;
 
-import io.spotline.execution.pipe.SideFileSource;
+import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.format.partition.Compression;
 import io.spotline.format.source.SourceEnvironment;
 import java.io.IOException;
@@ -8,7 +8,6 @@ import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the worker provides to one task attempt. */
@@ -32,14 +31,6 @@ public interface TaskEnvironment extends SourceEnvironment {
     Path getScratchDirectory() throws IOException;
 
     /**
-     * Returns a directory on the scratch directory's file system for files that outlive the
-     * attempt. Whoever creates a file there deletes it.
-     */
-    default Path getSharedScratchDirectory() throws IOException {
-        return Objects.requireNonNull(getScratchDirectory().toAbsolutePath().getParent());
-    }
-
-    /**
      * Counts {@code byteCount} bytes outside the scratch directory in the disk budget, and returns
      * the action that releases them, which may run after the attempt.
      *
@@ -51,11 +42,12 @@ public interface TaskEnvironment extends SourceEnvironment {
     }
 
     /**
-     * Returns where the side files of input {@code inputIndex} stay from job to job, or null if
-     * they stay only for this job. If the source has them already, the input can have no segments.
+     * Returns a sealed copy of each set of side files that stage {@code stageIndex} is the source
+     * or the union of, on the scratch directory's file system. They are valid until the task
+     * returns.
      */
-    default @Nullable SideFileSource findSideFileSource(int inputIndex) {
-        return null;
+    default List<SideFileCopy> getSideFiles(int stageIndex) throws IOException {
+        throw new UnsupportedOperationException(getClass() + " has no side files");
     }
 
     /** Returns the output path. For a partition file, it can hold stale bytes of any length. */

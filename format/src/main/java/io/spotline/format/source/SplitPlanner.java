@@ -45,6 +45,9 @@ public final class SplitPlanner {
         if (source.getGlob().isEmpty()) {
             return planRangeTasks(source.getRangeCount());
         }
+        if (source.hasSideFiles()) {
+            return List.of(SideFilePlanner.planTask(objects));
+        }
         long totalCost = 0;
         for (InputSplit object : objects) {
             totalCost += estimateBytes(object) + OPEN_COST_BYTES;

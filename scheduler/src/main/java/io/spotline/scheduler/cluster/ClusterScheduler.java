@@ -196,6 +196,9 @@ public final class ClusterScheduler implements Scheduler {
         hasFleetChanged = true;
         components.ledger.addWorker(worker);
         components.jvms.addWorker(worker, registration);
+        registration
+                .getSideFileKeysList()
+                .forEach(key -> components.sideFiles.addCopy(worker, key));
         components.retainedJobs.addWorker(worker, registration);
         reconciler.adoptWorker(
                 worker,
@@ -260,6 +263,10 @@ public final class ClusterScheduler implements Scheduler {
                 components.workerEvents.applyCorruption(worker, event.getCorruptPartition());
             }
             case JVM_REQUEST -> components.jvms.applyRequest(worker, event.getJvmRequest());
+            case REQUESTED_SIDE_FILE_KEY ->
+                    components.sideFiles.sendPeers(worker, event.getRequestedSideFileKey());
+            case DELETED_SIDE_FILE_KEY ->
+                    components.sideFiles.removeCopy(worker, event.getDeletedSideFileKey());
             case NEEDS_FORWARDERS -> components.lifecycle.sendForwarders(worker);
             case PEER_UNREACHABLE ->
                     components.health.recordLinkFailure(worker, event.getPeerUnreachable());

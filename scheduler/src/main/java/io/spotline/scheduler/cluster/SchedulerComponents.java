@@ -31,6 +31,7 @@ import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.lineage.LocationPublisher;
 import io.spotline.scheduler.membership.JvmAllocator;
+import io.spotline.scheduler.membership.SideFileTracker;
 import io.spotline.scheduler.membership.WorkerEvents;
 import io.spotline.scheduler.membership.WorkerLifecycle;
 import io.spotline.scheduler.model.ExpectedWorkers;
@@ -103,6 +104,7 @@ final class SchedulerComponents {
     final WorkerEvents workerEvents;
     final WorkerLifecycle lifecycle;
     final JvmAllocator jvms;
+    final SideFileTracker sideFiles;
     final FleetController controller;
     final FleetSizer sizer;
 
@@ -113,6 +115,7 @@ final class SchedulerComponents {
         estimator = new RevocationEstimator(fleet);
         copyCosts = new CopyCostEstimator(fleet);
         locations = new LocationPublisher(outbox);
+        sideFiles = new SideFileTracker(fleet, outbox);
         ledger = new TimeLedger(fleet, outbox);
         attempts = new Attempts(fleet, lineage, locations, ledger, outbox);
 

@@ -1,6 +1,7 @@
 package io.spotline.scheduler.model;
 
 import io.spotline.plan.ConditionalStages;
+import io.spotline.plan.SideFileStages;
 import io.spotline.protocol.message.DollarBill;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobStart;
@@ -191,9 +192,11 @@ public final class JobRun {
                         .allMatch(identity -> identity.getReaderNamesCount() == 0)) {
             graph.clearStageIdentities();
         }
-        graph.getStagesBuilderList().stream()
-                .filter(Stage.Builder::hasSource)
-                .forEach(stage -> stage.getSourceBuilder().clearTasks());
+        for (int index = 0; index < graph.getStagesCount(); index++) {
+            if (graph.getStages(index).hasSource() && !SideFileStages.isSource(graph, index)) {
+                graph.getStagesBuilder(index).getSourceBuilder().clearTasks();
+            }
+        }
         this.reuse = new JobReuse(submission);
         JobStart.Builder start =
                 JobStart.newBuilder()

@@ -1,7 +1,7 @@
 package io.spotline.worker.attempt;
 
 import io.spotline.execution.TaskFailedException;
-import io.spotline.execution.pipe.SideFileSource;
+import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.execution.task.OutputStore;
 import io.spotline.execution.task.RangeEnvironment;
 import io.spotline.execution.task.TaskEnvironment;
@@ -26,7 +26,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ final class AttemptEnvironment implements TaskEnvironment {
     private final WorkerJob job;
     private final List<List<MemorySegment>> inputs;
     private final List<int @Nullable []> taskIndexesByInput = new ArrayList<>();
-    private final Map<Integer, SideFileSource> sideFileSourcesByInputIndex;
+    private final AttemptSideFiles sideFiles;
     private final SourceInput source;
     private final Path outputFile;
     private final Cancellation cancellation;
@@ -49,7 +48,7 @@ final class AttemptEnvironment implements TaskEnvironment {
             TaskServices services,
             WorkerJob job,
             List<InputFetch> fetches,
-            Map<Integer, SideFileSource> sideFileSourcesByInputIndex,
+            AttemptSideFiles sideFiles,
             SourceInput source,
             Path outputFile,
             Cancellation cancellation,
@@ -61,7 +60,7 @@ final class AttemptEnvironment implements TaskEnvironment {
         inputs = fetches.stream().map(InputFetch::getSegments).toList();
         fetches.forEach(fetch -> taskIndexesByInput.add(fetch.getSegmentTaskIndexes()));
         this.job = job;
-        this.sideFileSourcesByInputIndex = sideFileSourcesByInputIndex;
+        this.sideFiles = sideFiles;
 
         this.source = source;
         this.outputFile = outputFile;
@@ -144,8 +143,8 @@ final class AttemptEnvironment implements TaskEnvironment {
     }
 
     @Override
-    public @Nullable SideFileSource findSideFileSource(int inputIndex) {
-        return sideFileSourcesByInputIndex.get(inputIndex);
+    public List<SideFileCopy> getSideFiles(int stageIndex) throws IOException {
+        return sideFiles.waitForFiles(stageIndex, this);
     }
 
     @Override

@@ -1,49 +1,94 @@
 package io.spotline.worker.attempt;
 
-import io.spotline.execution.pipe.SideFileSource;
-import io.spotline.protocol.message.StageInput;
-import io.spotline.protocol.message.TaskSpec;
-import io.spotline.worker.disk.SideFileCache;
+import io.spotline.execution.sidefile.SideFileCopy;
+import io.spotline.plan.SideFileStages;
+import io.spotline.protocol.message.StageKey;
+import io.spotline.worker.concurrent.WorkerLoop;
+import io.spotline.worker.job.TaskServices;
 import io.spotline.worker.job.WorkerJob;
-import io.spotline.worker.shuffle.InputFetch;
+import io.spotline.worker.sidefile.SideFileCache;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The cache entries that one attempt holds. Confined to the worker loop. */
+/** The side files that one attempt uses or is the source of. Thread-safe. */
 final class AttemptSideFiles {
-    private final SideFileCache cache;
-    private final Map<Integer, SideFileCache.Entry> entriesByInputIndex = new HashMap<>();
+    private final TaskServices services;
+    private final WorkerJob job;
+    private final Map<Integer, SideFileCache.Entry> entriesByStageIndex = new HashMap<>();
 
-    AttemptSideFiles(SideFileCache cache) {
-        this.cache = cache;
+    AttemptSideFiles(TaskServices services, WorkerJob job) {
+        this.services = services;
+        this.job = job;
     }
 
-    /** Like {@link WorkerJob#fetchInput}, but the fetch of side files that are cached is empty. */
-    InputFetch fetchInput(WorkerJob job, TaskSpec spec, int inputIndex) {
-        StageInput input = job.getStage(spec.getKey().getStageIndex()).getInputs(inputIndex);
-        List<Long> digests =
-                input.getIsSideFiles()
-                        ? job.getTable(input.getStageIndex()).listDigests()
-                        : List.of();
-        if (!digests.isEmpty()) {
-            SideFileCache.Entry entry = cache.acquireEntry(job.getDefinition().getJobId(), digests);
-            entriesByInputIndex.put(inputIndex, entry);
-            if (entry.hasFiles()) {
-                job.releaseSharedFetches(input.getStageIndex());
-                return job.fetchNothing();
-            }
+    /**
+     * Starts to fetch the side files of the commands of a stage, and returns the number of sets.
+     * {@code listener} runs on the worker loop once for each, with its failure if it has one.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The loop handles the listener's failures.
+    int fetchFiles(int stageIndex, Consumer<@Nullable IOException> listener) {
+        List<Integer> sourceIndexes = SideFileStages.listInputSources(job.getGraph(), stageIndex);
+        WorkerLoop loop = services.getLoop();
+        for (int sourceIndex : sourceIndexes) {
+            acquireEntry(sourceIndex)
+                    .getSealedCopy()
+                    .whenComplete(
+                            (_, failure) ->
+                                    loop.postAction(() -> listener.accept((IOException) failure)));
         }
-        return job.fetchInput(spec, inputIndex);
+        return sourceIndexes.size();
     }
 
-    Map<Integer, SideFileSource> getSources() {
-        return Map.copyOf(entriesByInputIndex);
+    /** See {@link TaskEnvironment#getSideFiles}. Only a source stage waits here, in its slot. */
+    List<SideFileCopy> waitForFiles(int stageIndex, AttemptEnvironment environment)
+            throws IOException {
+        List<SideFileCopy> copies = new ArrayList<>();
+        for (int sourceIndex : SideFileStages.listSources(job.getGraph(), stageIndex)) {
+            copies.add(acquireEntry(sourceIndex).waitForCopy(environment));
+        }
+        return copies;
+    }
+
+    private synchronized SideFileCache.Entry acquireEntry(int stageIndex) {
+        return entriesByStageIndex.computeIfAbsent(
+                stageIndex,
+                _ ->
+                        services.sideFiles()
+                                .acquireEntry(
+                                        job.getSideFileSet(stageIndex),
+                                        StageKey.newBuilder()
+                                                .setJobId(job.getDefinition().getJobId())
+                                                .setStageIndex(stageIndex)
+                                                .build(),
+                                        this::readChunks));
+    }
+
+    private void readChunks(SideFileCopy copy, int firstChunkIndex, int endChunkIndex)
+            throws IOException {
+        services.store()
+                .callUntilAvailable(
+                        _ -> {
+                            SourceInput source =
+                                    new SourceInput(
+                                            services.store(),
+                                            services.fetchContext().memory(),
+                                            job.getSourceReads(),
+                                            job.getDefinition().getCheckpointUri(),
+                                            List.of(),
+                                            0);
+                            copy.readFromStore(firstChunkIndex, endChunkIndex, source::openSource);
+                            return copy;
+                        });
     }
 
     /** Idempotent. */
-    void releaseEntries() {
-        entriesByInputIndex.values().forEach(cache::releaseEntry);
-        entriesByInputIndex.clear();
+    synchronized void releaseEntries() {
+        entriesByStageIndex.values().forEach(services.sideFiles()::releaseEntry);
+        entriesByStageIndex.clear();
     }
 }

@@ -22,7 +22,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -166,7 +165,7 @@ final class InputScanner implements AttemptDivider.Host {
                         services,
                         job,
                         retained,
-                        Map.of(),
+                        new AttemptSideFiles(services, job),
                         source,
                         partitions.allocateFile(PartitionId.fromKey(spec.getKey())),
                         cancellation,

@@ -4,6 +4,7 @@ import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.division.AttemptDivider;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.plan.Positions;
+import io.spotline.plan.SideFileStages;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.Failure;
@@ -119,7 +120,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
         this.spec = Positions.restrictInputs(spec, stage);
         outputFile = partitions.allocateFile(PartitionId.fromKey(spec.getKey()));
         outputs = new AttemptOutputs(services, job, spec);
-        sideFiles = new AttemptSideFiles(services.sideFiles());
+        sideFiles = new AttemptSideFiles(services, job);
         log = services.logs().createLog(spec);
         MemoryPool memory = services.fetchContext().memory();
         long maxPrefetchBytes =
@@ -132,7 +133,9 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                         memory,
                         job.getSourceReads(),
                         job.getDefinition().getCheckpointUri(),
-                        spec.getSplitsList(),
+                        SideFileStages.isSource(job.getGraph(), spec.getKey().getStageIndex())
+                                ? List.of()
+                                : spec.getSplitsList(),
                         maxPrefetchBytes);
         pieces =
                 stage.getDivision() == DivisionKind.DIVISION_KIND_NONE
@@ -181,9 +184,11 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                     index < spec.getExtractsCount()
                             ? job.fetchPieces(
                                     spec.getKey(), spec.getExtracts(index), spec.getInputs(index))
-                            : sideFiles.fetchInput(job, spec, index));
+                            : job.fetchInput(spec, index));
         }
-        pendingFetchCount = fetches.size();
+        pendingFetchCount =
+                fetches.size()
+                        + sideFiles.fetchFiles(spec.getKey().getStageIndex(), this::finishFetch);
         for (InputFetch fetch : List.copyOf(fetches)) {
             fetch.addCompletionListener(() -> finishFetch(fetch.getFailure()));
         }
@@ -244,7 +249,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                             services,
                             job,
                             fetches,
-                            sideFiles.getSources(),
+                            sideFiles,
                             source,
                             outputFile,
                             cancellation,

@@ -108,7 +108,7 @@ public final class PartitionStore implements AutoCloseable {
     }
 
     /** {@code evictor} frees up to the given number of used bytes, which no job needs. */
-    void setCacheEvictor(LongConsumer evictor) {
+    public void setCacheEvictor(LongConsumer evictor) {
         cacheEvictor = evictor;
     }
 

@@ -4,12 +4,12 @@ import io.spotline.format.partition.Compression;
 import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.JarCache;
-import io.spotline.worker.disk.SideFileCache;
 import io.spotline.worker.log.LogSender;
 import io.spotline.worker.process.CrashRecord;
 import io.spotline.worker.shuffle.FetchContext;
 import io.spotline.worker.shuffle.NetworkMeter;
 import io.spotline.worker.shuffle.PeerDownloader;
+import io.spotline.worker.sidefile.SideFileCache;
 import io.spotline.worker.store.StoreClient;
 import io.spotline.worker.stripe.ShardSender;
 

@@ -3,6 +3,7 @@ package io.spotline.worker.job;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.jvm.CommonPoolSize;
 import io.spotline.execution.loader.LoadedJob;
+import io.spotline.format.source.SideFileSet;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
@@ -15,6 +16,7 @@ import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SourceRead;
 import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.protocol.message.TaskSpec;
@@ -37,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,7 @@ public final class WorkerJob {
     private final EndedAttempts endedAttempts = new EndedAttempts();
     private volatile JobStart start;
     private final Map<Integer, LocationTable> tablesByStage = new HashMap<>();
+    private final Map<Integer, SideFileSet> sideFileSetsByStage = new ConcurrentHashMap<>();
     private final Map<SharedInput, InputFetch> sharedFetches = new HashMap<>();
     private final List<Consumer<Outcome<LoadedJob>>> loadListeners = new ArrayList<>();
     private final Cancellation loadCancellation = new Cancellation();
@@ -227,6 +231,16 @@ public final class WorkerJob {
         return new JobOutputStore(services.store(), getDefinition(), start.getHasOutputMarker());
     }
 
+    public StageGraph getGraph() {
+        return start.getGraph();
+    }
+
+    /** Returns the files of the source stage {@code stageIndex}. Thread-safe. */
+    public SideFileSet getSideFileSet(int stageIndex) {
+        return sideFileSetsByStage.computeIfAbsent(
+                stageIndex, _ -> new SideFileSet(getStage(stageIndex).getSource()));
+    }
+
     public Stage getStage(int stageIndex) {
         return start.getGraph().getStages(stageIndex);
     }
@@ -367,7 +381,7 @@ public final class WorkerJob {
     }
 
     /** Returns a fetch without segments, which the caller must release. */
-    public InputFetch fetchNothing() {
+    private InputFetch fetchNothing() {
         if (emptyFetch == null) {
             emptyFetch =
                     InputFetch.startFetch(
@@ -400,7 +414,7 @@ public final class WorkerJob {
                         .count();
     }
 
-    public void releaseSharedFetches(int stageIndex) {
+    private void releaseSharedFetches(int stageIndex) {
         for (SharedInput key : List.copyOf(sharedFetches.keySet())) {
             if (key.stageIndex() == stageIndex) {
                 Objects.requireNonNull(sharedFetches.remove(key)).releaseFetch();

@@ -176,11 +176,6 @@ public final class LocationTable {
                                 && taskIndexes[row + 1] == taskIndexes[row]));
     }
 
-    /** Returns an empty list until the first full update. */
-    public List<Long> listDigests() {
-        return Arrays.stream(digests).boxed().toList();
-    }
-
     long getDigest(int row) {
         return digests[row];
     }

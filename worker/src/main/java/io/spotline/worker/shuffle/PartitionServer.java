@@ -45,6 +45,7 @@ public final class PartitionServer implements AutoCloseable {
             PartitionStore partitions,
             ShardStore shards,
             JarCache jars,
+            ChunkServer chunks,
             BroadcastRelay relay,
             NetworkMeter networkMeter,
             PeerClient peers) {
@@ -52,7 +53,7 @@ public final class PartitionServer implements AutoCloseable {
         transport = new Transport(credentials, "worker-server", threadCount);
         services =
                 new ResponseQueue.Services(
-                        new ResponseEncoder(partitions, shards, jars, relay),
+                        new ResponseEncoder(partitions, shards, jars, chunks, relay),
                         peers,
                         networkMeter,
                         new AtomicLong());

@@ -3,8 +3,10 @@ package io.spotline.worker.shuffle;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.ChunkOffer;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.ReadKind;
 import io.spotline.protocol.message.ReadPriority;
@@ -19,6 +21,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
@@ -32,6 +35,12 @@ public final class PeerDownloader {
     private final PeerClient client;
 
     private record Chunk(ReadResponse response, ByteBuf payload) {}
+
+    @FunctionalInterface
+    private interface PayloadWriter {
+        /** Consumes at least one byte of {@code payload}, which belongs at {@code sliceOffset}. */
+        void writeBytes(long sliceOffset, ByteBuf payload) throws IOException;
+    }
 
     /** The peer answered that it does not have the file. */
     public static final class FileAbsentException extends IOException {
@@ -78,31 +87,70 @@ public final class PeerDownloader {
                 file);
     }
 
+    /** {@code key} identifies the side files of {@code stage}. */
+    public ChunkOffer requestChunkOffer(Peer peer, StageKey stage, long key, BitSet claimedChunks)
+            throws IOException {
+        ReadRequest.Builder request =
+                createChunkRequest(ReadKind.READ_KIND_CHUNK_OFFER, stage, key)
+                        .setClaimedChunks(ByteString.copyFrom(claimedChunks.toByteArray()));
+        return downloadSlice(peer, request, (_, _) -> {}).getChunkOffer();
+    }
+
+    /** Writes a chunk of those side files to the start of {@code buffer}. */
+    public void downloadChunk(Peer peer, StageKey stage, long key, int chunkIndex, byte[] buffer)
+            throws IOException {
+        downloadSlice(
+                peer,
+                createChunkRequest(ReadKind.READ_KIND_CHUNK, stage, key)
+                        .addPartitionIndexes(chunkIndex),
+                (offset, payload) ->
+                        payload.readBytes(buffer, (int) offset, payload.readableBytes()));
+    }
+
+    private static ReadRequest.Builder createChunkRequest(ReadKind kind, StageKey stage, long key) {
+        return ReadRequest.newBuilder()
+                .setKind(kind)
+                .setPriority(ReadPriority.READ_PRIORITY_TASK)
+                .setStage(stage)
+                .addDigests(key);
+    }
+
     private ReadResponse downloadFile(Peer peer, ReadRequest.Builder request, Path file)
             throws IOException {
-        request.setMaxPayloadBytes(ResponseEncoder.MAX_PAYLOAD_BYTES);
         try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
-            while (true) {
-                Chunk chunk = requestChunk(peer, request.build());
-                ReadResponse response = chunk.response();
-                ByteBuf payload = chunk.payload();
-                long position = response.getStartOffset();
-                try {
-                    while (payload.isReadable()) {
-                        position += payload.readBytes(channel, position, payload.readableBytes());
-                    }
-                } finally {
-                    loop.postAction(payload::release);
+            ReadResponse response =
+                    downloadSlice(
+                            peer,
+                            request,
+                            (offset, payload) ->
+                                    payload.readBytes(channel, offset, payload.readableBytes()));
+            channel.truncate(response.getSliceBytes(0));
+            return response;
+        }
+    }
+
+    private ReadResponse downloadSlice(Peer peer, ReadRequest.Builder request, PayloadWriter writer)
+            throws IOException {
+        request.setMaxPayloadBytes(ResponseEncoder.MAX_PAYLOAD_BYTES);
+        while (true) {
+            Chunk chunk = requestChunk(peer, request.build());
+            ReadResponse response = chunk.response();
+            ByteBuf payload = chunk.payload();
+            long endOffset = response.getStartOffset() + payload.readableBytes();
+            try {
+                while (payload.isReadable()) {
+                    writer.writeBytes(endOffset - payload.readableBytes(), payload);
                 }
-                if (response.getSliceBytes(0) < 0) {
-                    throw new FileAbsentException(peer);
-                }
-                if (position == response.getSliceBytes(0)) {
-                    channel.truncate(position);
-                    return response;
-                }
-                request.setResumeFileId(response.getFileId()).setResumeOffset(position);
+            } finally {
+                loop.postAction(payload::release);
             }
+            if (response.getSliceBytes(0) < 0) {
+                throw new FileAbsentException(peer);
+            }
+            if (endOffset == response.getSliceBytes(0)) {
+                return response;
+            }
+            request.setResumeFileId(response.getFileId()).setResumeOffset(endOffset);
         }
     }
 

@@ -2,6 +2,7 @@ package io.spotline.worker.shuffle;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.spotline.protocol.message.ChunkOffer;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.ReadKind;
 import io.spotline.protocol.message.ReadRequest;
@@ -44,6 +45,7 @@ final class ResponseEncoder {
     private final PartitionStore partitions;
     private final ShardStore shards;
     private final JarCache jars;
+    private final ChunkServer chunks;
     private final BroadcastRelay relay;
 
     /** The answer for one slice of a request. */
@@ -57,7 +59,12 @@ final class ResponseEncoder {
     private record Unavailable(long code) implements Answer {}
 
     ResponseEncoder(
-            PartitionStore partitions, ShardStore shards, JarCache jars, BroadcastRelay relay) {
+            PartitionStore partitions,
+            ShardStore shards,
+            JarCache jars,
+            ChunkServer chunks,
+            BroadcastRelay relay) {
+        this.chunks = chunks;
         this.shards = shards;
         this.partitions = partitions;
         this.jars = jars;
@@ -68,6 +75,9 @@ final class ResponseEncoder {
     ByteBuf encodeResponse(ReadRequest request, int maxPayloadBytes, ByteBufAllocator allocator) {
         if (request.getKind() == ReadKind.READ_KIND_STORE_SHARDS) {
             return storeChunks(request, allocator);
+        }
+        if (request.getKind() == ReadKind.READ_KIND_CHUNK_OFFER) {
+            return finishFrame(startFrame(allocator, 0), offerChunk(request));
         }
         List<Answer> answers = new ArrayList<>();
         try {
@@ -98,6 +108,17 @@ final class ResponseEncoder {
             response.addSliceBytes(storedChunks.get(index) ? 0 : ABSENT);
         }
         return finishFrame(startFrame(allocator, request.getShardChunksCount()), response);
+    }
+
+    private ReadResponse.Builder offerChunk(ReadRequest request) {
+        ChunkOffer offer =
+                chunks.offerChunk(
+                        request.getDigests(0),
+                        BitSet.valueOf(request.getClaimedChunks().asReadOnlyByteBuffer()));
+        ReadResponse.Builder response = ReadResponse.newBuilder().setCallId(request.getCallId());
+        return offer == null
+                ? response.addSliceBytes(ABSENT)
+                : response.addSliceBytes(0).setChunkOffer(offer);
     }
 
     /** Returns a frame with room for {@code contentBytes} and the fixed fields of a response. */
@@ -189,7 +210,11 @@ final class ResponseEncoder {
                 startVerification(request, sliceIndex);
                 yield null;
             }
-            case READ_KIND_STORE_SHARDS, UNRECOGNIZED ->
+            case READ_KIND_CHUNK ->
+                    chunks.openChunk(
+                            request.getDigests(sliceIndex),
+                            request.getPartitionIndexes(sliceIndex));
+            case READ_KIND_STORE_SHARDS, READ_KIND_CHUNK_OFFER, UNRECOGNIZED ->
                     throw new IllegalArgumentException("unknown kind=" + request.getKindValue());
         };
     }

@@ -55,6 +55,7 @@ final class BenchmarkStage implements AutoCloseable {
                                 holder,
                                 new ShardStore(loop, holder),
                                 new JarCache(directory),
+                                new ChunkServer(),
                                 new BroadcastRelay(),
                                 new NetworkMeter(),
                                 peers)

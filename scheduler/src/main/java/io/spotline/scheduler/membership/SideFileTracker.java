@@ -1,0 +1,63 @@
+package io.spotline.scheduler.membership;
+
+import io.spotline.protocol.message.SideFilePeers;
+import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.WorkerState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * Knows which workers have or download each set of side files, and introduces them to each other.
+ * Only the earliest of them may read the store, for the chunks that its neighbors lack. No result
+ * depends on this state.
+ */
+public final class SideFileTracker {
+    private static final int PEER_COUNT = 8;
+
+    /** In the order of their first report. */
+    private final Map<Long, List<WorkerState>> workersByKey = new LinkedHashMap<>();
+
+    private final SplittableRandom random = new SplittableRandom(0);
+    private final Fleet fleet;
+    private final Outbox outbox;
+
+    public SideFileTracker(Fleet fleet, Outbox outbox) {
+        this.fleet = fleet;
+        this.outbox = outbox;
+    }
+
+    /** Returns all workers of {@code key}. */
+    public List<WorkerState> addCopy(WorkerState worker, long key) {
+        List<WorkerState> workers = workersByKey.computeIfAbsent(key, _ -> new ArrayList<>());
+        workers.removeIf(other -> !other.isRegistered);
+        if (!workers.contains(worker)) {
+            workers.add(worker);
+        }
+        return workers;
+    }
+
+    public void sendPeers(WorkerState reader, long key) {
+        List<WorkerState> candidates = new ArrayList<>(addCopy(reader, key));
+        candidates.removeIf(worker -> worker != reader && worker.isUnreachable());
+        WorkerState storeReader =
+                candidates.stream().filter(fleet::mayUseStore).findFirst().orElse(reader);
+        SideFilePeers.Builder reply =
+                SideFilePeers.newBuilder().setKey(key).setReadsStore(storeReader == reader);
+        candidates.remove(reader);
+        while (!candidates.isEmpty() && reply.getPeersCount() < PEER_COUNT) {
+            reply.addPeers(candidates.remove(random.nextInt(candidates.size())).peer);
+        }
+        outbox.getMessage(reader).addSideFilePeers(reply);
+    }
+
+    public void removeCopy(WorkerState worker, long key) {
+        workersByKey.getOrDefault(key, new ArrayList<>()).remove(worker);
+        workersByKey
+                .values()
+                .removeIf(workers -> workers.stream().noneMatch(other -> other.isRegistered));
+    }
+}
