@@ -3,6 +3,7 @@ package io.spotline.api;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The arguments and sources of a job.
@@ -15,7 +16,7 @@ import java.util.function.Function;
  * <p>The {@code read} methods add sources, which tasks read. The {@code load} methods return the
  * content of small files, such as a sample sheet, to {@link Job#define} itself. The client reads
  * those files once and stores them with the job, so every worker gets the same content. Together
- * they may have 1 MiB before decompression.
+ * they may have 16 MiB before decompression.
  */
 public interface Pipeline {
     /** Returns the argument {@code name}; its absence refuses the submission. */
@@ -110,6 +111,37 @@ public interface Pipeline {
 
     /** Returns the numbers 0 to {@code count - 1}, spread over as many tasks as is practical. */
     Dataset<Long> range(long count);
+
+    /**
+     * Adds one <i>branch</i> per item, such as a sample, and returns the records of their datasets
+     * in the order of {@code items}. See {@link #scatter(List, Function, Function)}.
+     */
+    default <T, R> Dataset<R> scatter(
+            List<T> items,
+            Function<? super T, String> getName,
+            Class<R> resultType,
+            Function<? super T, Dataset<R>> defineBranch) {
+        return this.<T, Dataset<R>>scatter(items, getName, defineBranch)
+                .gather(resultType, dataset -> dataset);
+    }
+
+    /**
+     * Adds one <i>branch</i> per item. No branch waits for another, and its bytes depend only on
+     * its own code, values and inputs.
+     *
+     * <p>A branch can use every operator, and the datasets that were defined before this call. Its
+     * files are at {@code <outputName>/<name><extension>} for {@link Dataset#toFile}, and otherwise
+     * under {@code <outputName>/<name>/}.
+     *
+     * @param getName returns 1 to 200 printable characters, which are unique regardless of case
+     * @param defineBranch runs after {@link Job#define} has returned, in any order, and on a worker
+     *     only for the branches that it works on. So it must have no side effect. It may return
+     *     null.
+     */
+    <T, B extends @Nullable Object> Branches<B> scatter(
+            List<T> items,
+            Function<? super T, String> getName,
+            Function<? super T, B> defineBranch);
 
     /** Returns the lines that {@link #readText} would read. */
     List<String> loadText(String glob);

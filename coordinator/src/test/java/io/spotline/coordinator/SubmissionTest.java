@@ -198,7 +198,7 @@ class SubmissionTest extends SingleMemberFixture {
                 .addPinnedInputsBuilder()
                 .addFilesBuilder()
                 .setContent(ByteString.copyFrom(new byte[PinnedInputs.MAX_BYTES + 1]));
-        assertError(group.postJob(pinning), "limit_exceeded", "pinned_inputs in bytes is 1048577");
+        assertError(group.postJob(pinning), "limit_exceeded", "pinned_inputs in bytes is 16777217");
         assertThat(group.listJobIds()).isEmpty();
     }
 
@@ -243,7 +243,7 @@ class SubmissionTest extends SingleMemberFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"POST /v1/jobs, 16777217", "PUT /v1/jars/0, 536870913"})
+    @CsvSource({"POST /v1/jobs, 33554433", "PUT /v1/jars/0, 536870913"})
     void refusesOversizedBodyBeforeItIsSent(String route, long bodyBytes) throws Exception {
         try (Socket socket =
                 new Socket(InetAddress.getLoopbackAddress(), group.addresses.getFirst().port())) {

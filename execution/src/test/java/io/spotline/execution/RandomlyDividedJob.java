@@ -6,6 +6,7 @@ import io.spotline.execution.task.RangeEnvironment;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.partition.PartitionFile;
 import io.spotline.plan.Positions;
+import io.spotline.plan.TaskStages;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.Failure;
@@ -56,7 +57,7 @@ public class RandomlyDividedJob implements LoadedJob {
     @Override
     public PartitionInfo runTask(TaskSpec task, TaskEnvironment environment)
             throws TaskFailedException {
-        Stage stage = job.getStageGraph().getStages(task.getKey().getStageIndex());
+        Stage stage = job.getStageGraph().getStages(TaskStages.getPlanIndex(task));
         if (stage.getDivision() == DivisionKind.DIVISION_KIND_NONE) {
             return job.runTask(task, environment);
         }

@@ -14,8 +14,11 @@ public final class ConditionalStages {
     private ConditionalStages() {}
 
     public static boolean isConditional(Stage stage) {
-        return stage.getInputsCount() > 0
-                && stage.getInputsList().getLast().getKind() == InputKind.INPUT_KIND_CONDITION;
+        return endsInCondition(stage.getInputsList());
+    }
+
+    public static boolean endsInCondition(List<StageInput> inputs) {
+        return !inputs.isEmpty() && inputs.getLast().getKind() == InputKind.INPUT_KIND_CONDITION;
     }
 
     /** Returns whether {@code stage} is skipped if its last input has {@code lastInputBytes}. */

@@ -7,7 +7,15 @@ public final class PartitionCounts {
     private static final long MIN_TASK_BYTES = 512 << 10;
     private static final long SHUFFLE_BLOCK_BYTES = 32 << 10;
 
+    /** Other branches fill the slots, so a branch gets the tasks of an input this much smaller. */
+    private static final int BRANCH_SIZE_DIVISOR = 16;
+
     private PartitionCounts() {}
+
+    /** Like {@link #chooseTaskCount(long)}, with fewer tasks if {@code isInBranch}. */
+    public static int chooseTaskCount(long inputBytes, boolean isInBranch) {
+        return chooseTaskCount(isInBranch ? inputBytes / BRANCH_SIZE_DIVISOR : inputBytes);
+    }
 
     /**
      * Returns the number of tasks for {@code inputBytes} of uncompressed input. The count grows

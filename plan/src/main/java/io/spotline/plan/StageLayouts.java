@@ -126,7 +126,7 @@ public final class StageLayouts {
             // The stage's work follows its output, which is much larger than its input.
             rawBytes += RESPONSE_SIZE_FACTOR * inputs.getFirst().rawBytes();
         }
-        int countBySize = PartitionCounts.chooseTaskCount(rawBytes);
+        int countBySize = PartitionCounts.chooseTaskCount(rawBytes, stage.getIsInBranch());
         if (narrowPartitionCount > 0) {
             // One input maps one to one, which keeps reads local. Repeated unions do not multiply
             // tasks.

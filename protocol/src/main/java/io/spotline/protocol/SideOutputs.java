@@ -12,6 +12,7 @@ import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.TsvColumns;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,9 @@ public final class SideOutputs {
     public static final int MAX_REJECTED_RECORD_COUNT = 10_000;
 
     public static final String REJECTS_FILE_SUFFIX = ".tsv";
+
+    /** A stage with the sum over its tasks. */
+    public record StageSum(int stageIndex, Stage stage, SideOutput sum) {}
 
     private SideOutputs() {}
 
@@ -66,27 +70,32 @@ public final class SideOutputs {
 
     /**
      * Returns the columns of the TSV outputs that have an ambiguous value, by output name. A named
-     * file's records are encoded, and so described, by an ancestor of its sink.
+     * file's records are encoded, and so described, by an ancestor of its sink, so {@code
+     * stageSums} must be in topological order.
      */
     public static Map<String, TsvColumns> describeTsvOutputs(
-            StageGraph graph, List<SideOutput> stageSums) {
+            StageGraph graph, List<StageSum> stageSums) {
         Map<String, TsvColumns> columnsByOutput = new TreeMap<>();
         // In a job of an earlier release, some parts may not have reported their columns.
         if (!graph.getHasTsvColumns()) {
             return columnsByOutput;
         }
-        List<TsvColumns> stageColumns = new ArrayList<>();
-        for (Stage stage : graph.getStagesList()) {
-            TsvColumns columns = stageSums.get(stageColumns.size()).getTsvColumns();
-            for (StageInput input : stage.getInputsList()) {
-                columns = mergeColumns(columns, stageColumns.get(input.getStageIndex()));
+        Map<Integer, TsvColumns> columnsByStage = new HashMap<>();
+        for (StageSum stageSum : stageSums) {
+            TsvColumns columns = stageSum.sum().getTsvColumns();
+            for (StageInput input : stageSum.stage().getInputsList()) {
+                columns =
+                        mergeColumns(
+                                columns,
+                                columnsByStage.getOrDefault(input.getStageIndex(), columns));
             }
-            stageColumns.add(columns);
-            if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK
-                    && columns.getHasAmbiguousValue()) {
-                columnsByOutput.put(stage.getOutputName(), columns);
+            columnsByStage.put(stageSum.stageIndex(), columns);
+            if (stageSum.stage().getOutputKind() == OutputKind.OUTPUT_KIND_SINK) {
+                columnsByOutput.merge(
+                        stageSum.stage().getOutputName(), columns, SideOutputs::mergeColumns);
             }
         }
+        columnsByOutput.values().removeIf(columns -> !columns.getHasAmbiguousValue());
         return columnsByOutput;
     }
 

@@ -193,7 +193,7 @@ class CommandsIT {
                                                         "padding",
                                                         "x".repeat(SizeLimits.MAX_REQUEST_BYTES))
                                                 .build()))
-                .hasMessageContaining("exceeds the limit of 16777216");
+                .hasMessageContaining("exceeds the limit of 33554432");
     }
 
     @Test

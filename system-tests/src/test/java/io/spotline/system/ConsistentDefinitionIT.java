@@ -104,12 +104,12 @@ class ConsistentDefinitionIT {
 
     @Test
     void refusesOversizedFile() throws Exception {
-        Files.write(directory.resolve("large.txt"), new byte[2 << 20]);
+        Files.write(directory.resolve("large.txt"), new byte[17 << 20]);
 
         Launcher.Result result =
                 runJob(SampleSheetJob.class, "--arg=prefix=large.txt").expectExitCode(3);
 
-        assertThat(result.errors()).contains("large.txt", "exceeds the limit of 1048576");
+        assertThat(result.errors()).contains("large.txt", "exceeds the limit of 16777216");
     }
 
     @Test

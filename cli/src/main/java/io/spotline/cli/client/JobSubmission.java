@@ -8,10 +8,10 @@ import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.execution.InvalidJobException;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.plan.JobLoader;
+import io.spotline.plan.GraphSources;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.ObjectStores;
@@ -69,12 +69,16 @@ public record JobSubmission(Path jar, SubmitRequest request) {
         } finally {
             System.setOut(standardOutput);
         }
-        for (Stage.Builder stage : graph.getStagesBuilderList()) {
-            String glob = stage.getSource().getGlob();
-            if (!glob.isEmpty()) {
-                stage.getSourceBuilder().setGlob(StorageUris.resolveGlob(glob, workingDirectory));
-            }
-        }
+        GraphSources.updateSources(
+                graph,
+                source ->
+                        source.getGlob().isEmpty()
+                                ? source
+                                : source.toBuilder()
+                                        .setGlob(
+                                                StorageUris.resolveGlob(
+                                                        source.getGlob(), workingDirectory))
+                                        .build());
         return new JobSubmission(
                 jar,
                 SubmitRequest.newBuilder()

@@ -33,9 +33,15 @@ final class LogsCommand extends JobCommand {
     @Option(names = "--all-tasks", description = "Shows the lines of all tasks.")
     private boolean showsAllTasks;
 
+    @Option(
+            names = "--branch",
+            paramLabel = "NAME",
+            description = "Shows the lines of this branch's tasks.")
+    private @Nullable String branchName;
+
     @Override
     ExitCode showJob(ApiClient client, String jobId) throws IOException, InterruptedException {
-        if (showsAllTasks || stageIndex != null || taskIndex != null) {
+        if (showsAllTasks || branchName != null || stageIndex != null || taskIndex != null) {
             printTaskLogs(client, jobId);
             return ExitCode.SUCCESS;
         }
@@ -64,7 +70,8 @@ final class LogsCommand extends JobCommand {
                                 - lastNumbersByAttempt.getOrDefault(entry.getAttemptId(), 0.0)
                                 - 1;
                 // A worker repeats the lines that a lost leader has not acknowledged.
-                if (omittedCount >= 0) {
+                if (omittedCount >= 0
+                        && (branchName == null || branchName.equals(entry.getBranchName()))) {
                     lastNumbersByAttempt.put(entry.getAttemptId(), entry.getLineNumber());
                     text.append(
                             output.isJson()
@@ -81,6 +88,9 @@ final class LogsCommand extends JobCommand {
         String prefix =
                 Formats.formatTime(entry.getEpochSeconds())
                         + "  "
+                        + (entry.getBranchName().isEmpty()
+                                ? ""
+                                : Formats.sanitizeText(entry.getBranchName()) + " ")
                         + entry.getStageIndex()
                         + "/"
                         + entry.getPartitionIndex()

@@ -5,6 +5,7 @@ import static io.spotline.cli.display.Formats.formatCount;
 import static io.spotline.cli.display.Formats.formatSeconds;
 
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.BranchCounts;
 import io.spotline.protocol.message.DollarBill;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.Forecast;
@@ -26,15 +27,27 @@ public final class JobFormats {
 
     /** Returns one line with the state, the elapsed time and the number of complete stages. */
     public static String formatHeadline(JobReport report) {
-        return "job %s %s: %d of %d stages, %s, %d revocations, %d checkpoints"
+        return "job %s %s: %s%d of %d stages, %s, %d revocations, %d checkpoints"
                 .formatted(
                         report.getJobId(),
                         formatState(report),
+                        report.hasBranchCounts()
+                                ? formatBranchProgress(report.getBranchCounts()) + " branches, "
+                                : "",
                         report.getStagesList().stream().filter(JobFormats::isComplete).count(),
                         listUsedStages(report).size(),
                         formatSeconds(report.getWallSeconds()),
                         report.getRevocationCount(),
                         report.getSavedCheckpointCount());
+    }
+
+    private static String formatBranchProgress(BranchCounts counts) {
+        return "%d/%d"
+                .formatted(
+                        counts.getCompletedCount(),
+                        counts.getPendingCount()
+                                + counts.getRunningCount()
+                                + counts.getCompletedCount());
     }
 
     static String formatState(JobReport report) {
@@ -106,6 +119,17 @@ public final class JobFormats {
         if (report.hasDollarBill()) {
             addDollarRows(table, report);
         }
+        if (report.hasBranchCounts()) {
+            BranchCounts counts = report.getBranchCounts();
+            table.addRow(
+                    "branches",
+                    "%d completed, %d running, %d pending, %d failed"
+                            .formatted(
+                                    counts.getCompletedCount(),
+                                    counts.getRunningCount(),
+                                    counts.getPendingCount(),
+                                    counts.getFailedCount()));
+        }
         return table.addRow("revocations", report.getRevocationCount())
                         .addRow("released workers", report.getReleasedWorkerCount())
                         .addRow("leader changes", report.getLeaderChangeCount())
@@ -144,9 +168,11 @@ public final class JobFormats {
         for (StageReport stage : stages) {
             table.addRow(
                     formatStageName(stage),
-                    stage.getTaskCount() == 0
-                            ? "-"
-                            : stage.getFinishedTaskCount() + "/" + stage.getTaskCount(),
+                    stage.hasBranchCounts()
+                            ? formatBranchProgress(stage.getBranchCounts()) + " branches"
+                            : stage.getTaskCount() == 0
+                                    ? "-"
+                                    : stage.getFinishedTaskCount() + "/" + stage.getTaskCount(),
                     stage.getRunningTaskCount(),
                     stage.getRebuiltTaskCount(),
                     stage.getCopyCount(),
@@ -178,6 +204,8 @@ public final class JobFormats {
                     formatBytes(stage.getSpilledBytes()),
                     formatSeconds(stage.getComputeSeconds()),
                     formatSeconds(stage.getMaxTaskSeconds())
+                            + (" " + Formats.sanitizeText(stage.getSlowestBranchName()))
+                                    .stripTrailing()
                             + " #"
                             + stage.getSlowestPartitionIndex(),
                     formatBytes(stage.getMaxPartitionBytes())
@@ -196,6 +224,7 @@ public final class JobFormats {
         }
         Failure failure = report.getFailure();
         StringBuilder text = new StringBuilder("failure: " + failure.getMessage() + "\n");
+        appendField(text, "branch", failure.getBranchName());
         appendField(text, "stage", failure.getStageName());
         appendField(text, "operator", failure.getOperatorName());
         appendField(text, "input", failure.getInput());
@@ -236,7 +265,11 @@ public final class JobFormats {
     }
 
     static boolean isComplete(StageReport stage) {
-        return stage.getTaskCount() > 0 && stage.getFinishedTaskCount() >= stage.getTaskCount();
+        return stage.getTaskCount() > 0
+                && stage.getFinishedTaskCount() >= stage.getTaskCount()
+                && stage.getBranchCounts().getPendingCount()
+                                + stage.getBranchCounts().getRunningCount()
+                        == 0;
     }
 
     static String formatStageName(StageReport stage) {

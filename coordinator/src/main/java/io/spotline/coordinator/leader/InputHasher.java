@@ -5,6 +5,7 @@ import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.coordinator.tenure.LeaderContext;
 import io.spotline.format.source.InputSplits;
+import io.spotline.plan.GraphSources;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.storage.input.InputDigests;
 import io.spotline.storage.object.ObjectInfo;
@@ -79,8 +80,8 @@ final class InputHasher implements AutoCloseable {
     }
 
     private static Queue<ObjectInfo> listInputsWithoutDigest(StageGraph graph) {
-        return graph.getStagesList().stream()
-                .flatMap(stage -> stage.getSource().getTasksList().stream())
+        return GraphSources.streamSources(graph)
+                .flatMap(source -> source.getTasksList().stream())
                 .flatMap(task -> task.getSplitsList().stream())
                 .map(InputSplits::convertToObject)
                 .distinct()

@@ -112,6 +112,7 @@ public record TaskLogQuery(
         return TaskLogEntry.newBuilder()
                 .setEpochSeconds(line.getTimeMillis() / 1e3)
                 .setStageIndex(chunk.getStageIndex())
+                .setBranchName(chunk.getBranchName())
                 .setPartitionIndex(chunk.getPartitionIndex())
                 .setAttemptId(Identifiers.formatId(chunk.getAttemptId()))
                 .setWorkerId(Identifiers.formatId(chunk.getWorkerId()))

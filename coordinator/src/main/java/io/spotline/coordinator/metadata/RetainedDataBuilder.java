@@ -55,8 +55,13 @@ public final class RetainedDataBuilder {
         }
         RetainedDataBuilder builder = new RetainedDataBuilder(submission);
         builder.addStages();
-        records.forEach(record -> builder.addRecord(record.getRecord()));
-        records.forEach(record -> builder.removeReleasedCheckpoint(record.getRecord()));
+        List<MetadataRecord> planRecords =
+                records.stream()
+                        .map(StateRecord::getRecord)
+                        .filter(builder::concernsPlanStage)
+                        .toList();
+        planRecords.forEach(builder::addRecord);
+        planRecords.forEach(builder::removeReleasedCheckpoint);
         RetainedData data = builder.buildData(state, end.getTimeMicros());
         return data.getStagesList().stream().anyMatch(stage -> stage.getResult().hasCompletion())
                 ? Optional.of(data)
@@ -183,6 +188,17 @@ public final class RetainedDataBuilder {
         }
     }
 
+    /** Returns false for the record of a stage of a branch. */
+    private boolean concernsPlanStage(MetadataRecord record) {
+        return IntStream.of(
+                        record.getStageResolved().getStageIndex(),
+                        record.getStageCompleted().getStageIndex(),
+                        record.getCheckpointSaved().getStageIndex(),
+                        record.getCheckpointRepaired().getStageIndex(),
+                        record.getCheckpointReleased().getStageIndex())
+                .allMatch(index -> index < stages.size());
+    }
+
     private void addRecord(MetadataRecord record) {
         JobDefinition job = submission.getDefinition();
         switch (record.getRecordCase()) {
@@ -247,6 +263,7 @@ public final class RetainedDataBuilder {
     private BitSet findDroppedStages(String state) {
         BitSet outputIndexes = new BitSet();
         BitSet droppedIndexes = new BitSet();
+        BitSet gatheringIndexes = new BitSet();
         for (int index = 0; index < stages.size(); index++) {
             Stage plan = stages.get(index).getPlan();
             StageResult result = stages.get(index).getResult();
@@ -256,6 +273,12 @@ public final class RetainedDataBuilder {
                             || plan.getStartsFileOutput()
                             || plan.getInputsList().stream()
                                     .anyMatch(input -> outputIndexes.get(input.getStageIndex())));
+            gatheringIndexes.set(
+                    index,
+                    plan.hasGather()
+                            || plan.getInputsList().stream()
+                                    .anyMatch(
+                                            input -> gatheringIndexes.get(input.getStageIndex())));
             droppedIndexes.set(
                     index, result.getLayout().getTaskCount() > 0 && !result.hasCompletion());
             if (!result.hasCompletion()) {
@@ -263,6 +286,8 @@ public final class RetainedDataBuilder {
                         .ifPresent(droppedIndexes::set);
             }
         }
+        // No branch is reused, and so nothing that derives from one.
+        droppedIndexes.or(gatheringIndexes);
         // A published output is the user's to move or change.
         if (state.equals(JobStates.COMPLETED)) {
             droppedIndexes.or(outputIndexes);

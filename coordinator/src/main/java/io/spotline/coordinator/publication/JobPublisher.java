@@ -479,6 +479,7 @@ public final class JobPublisher {
                 output.hasTsvColumns()
                         ? new TsvValues(
                                 columns.getPeriodColumnsList(), columns.getNullColumnsList())
-                        : null);
+                        : null,
+                output.getTaskIndexesList());
     }
 }

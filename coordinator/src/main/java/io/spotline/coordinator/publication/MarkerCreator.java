@@ -1,12 +1,14 @@
 package io.spotline.coordinator.publication;
 
 import io.spotline.coordinator.metadata.JobMetadata;
+import io.spotline.plan.BranchPlans;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
+import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.storage.object.StorageUris;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Creates a job's {@link OutputMarker} only on the volume that the job has used so far. */
 final class MarkerCreator {
@@ -99,9 +102,7 @@ final class MarkerCreator {
         return !submission.hasResumption()
                 && remainingSeconds - repeatedSeconds > ROUNDING_TOLERANCE_SECONDS
                 && !runningStageIndexes.isEmpty()
-                && runningStageIndexes.stream()
-                        .map(submission.getGraph()::getStages)
-                        .allMatch(RetainedResults::isSink);
+                && runningStageIndexes.stream().allMatch(createSinkTest(submission.getGraph()));
     }
 
     private static boolean hasCompletedSink(JobMetadata metadata) {
@@ -109,9 +110,13 @@ final class MarkerCreator {
         return metadata.records().stream()
                 .map(committed -> committed.getRecord().getStageCompleted())
                 .filter(completion -> completion.getDigestsCount() > 0)
-                .anyMatch(
-                        completion ->
-                                RetainedResults.isSink(
-                                        graph.getStages(completion.getStageIndex())));
+                .map(StageCompleted::getStageIndex)
+                .anyMatch(createSinkTest(graph));
+    }
+
+    private static Predicate<Integer> createSinkTest(StageGraph graph) {
+        BranchPlans plans = new BranchPlans(graph);
+        return stageIndex ->
+                RetainedResults.isSink(graph.getStages(plans.findTemplateIndex(stageIndex)));
     }
 }

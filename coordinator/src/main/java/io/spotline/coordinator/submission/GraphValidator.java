@@ -1,5 +1,6 @@
 package io.spotline.coordinator.submission;
 
+import io.spotline.plan.BranchPlans;
 import io.spotline.plan.ConditionalStages;
 import io.spotline.plan.PartitionCounts;
 import io.spotline.protocol.SideOutputs;
@@ -9,17 +10,21 @@ import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
+import io.spotline.storage.manifest.FileLists;
 import io.spotline.storage.manifest.OutputLayout;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /** Checks the rules of plan.proto, on which the scheduler relies. */
 final class GraphValidator {
     private final StageGraph graph;
     private final BitSet consumedStages = new BitSet();
     private final Set<String> outputNames = new HashSet<>();
+    private final Set<String> branchOutputNames = new HashSet<>();
 
     private GraphValidator(StageGraph graph) {
         this.graph = graph;
@@ -44,15 +49,10 @@ final class GraphValidator {
         }
         GraphValidator validator = new GraphValidator(graph);
         for (int stageIndex = graph.getStagesCount() - 1; stageIndex >= 0; stageIndex--) {
-            Stage stage = graph.getStages(stageIndex);
-            try {
-                validator.validateInputs(stageIndex, stage);
-                validator.validateOutput(stageIndex, stage);
-            } catch (IllegalArgumentException e) {
-                throw ErrorCode.INVALID_GRAPH.createException(
-                        "stage %d (%s): %s".formatted(stageIndex, stage.getName(), e.getMessage()));
-            }
+            validator.validateStage(stageIndex, graph::getStages);
         }
+        BranchValidator.validateBranches(graph);
+        validator.validateBranchStages();
         try {
             validator.validateSideOutputs();
             ConditionalStages.shareSourceTasks(graph);
@@ -61,14 +61,65 @@ final class GraphValidator {
         }
     }
 
-    private void validateInputs(int stageIndex, Stage stage) {
+    /** Later stages have been validated. */
+    private void validateStage(int stageIndex, IntFunction<Stage> getStage)
+            throws RequestRefusedException {
+        Stage stage = getStage.apply(stageIndex);
+        try {
+            if (stage.getIsTemplate()) {
+                stage.getInputsList()
+                        .forEach(input -> checkEarlierStage(input.getStageIndex(), stageIndex));
+                stage.getInputsList().forEach(input -> consumedStages.set(input.getStageIndex()));
+            } else {
+                validateInputs(stageIndex, stage, getStage);
+                validateOutput(stageIndex, stage);
+            }
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID_GRAPH.createException(
+                    "stage %d (%s): %s".formatted(stageIndex, stage.getName(), e.getMessage()));
+        }
+    }
+
+    /** Validates the first branch of each shape. */
+    private void validateBranchStages() throws RequestRefusedException {
+        BranchPlans plans = new BranchPlans(graph);
+        BitSet shapeIndexes = new BitSet();
+        for (int branchIndex = 0; branchIndex < graph.getBranchesCount(); branchIndex++) {
+            if (shapeIndexes.get(graph.getBranches(branchIndex).getShapeIndex())) {
+                continue;
+            }
+            shapeIndexes.set(graph.getBranches(branchIndex).getShapeIndex());
+            int firstIndex = plans.getFirstStageIndex(branchIndex);
+            List<Stage> stages = plans.createStages(branchIndex);
+            plans.getShape(branchIndex)
+                    .getGatheredStageIndexesList()
+                    .forEach(index -> consumedStages.set(firstIndex + index));
+            for (int index = firstIndex + stages.size() - 1; index >= firstIndex; index--) {
+                validateStage(
+                        index,
+                        other ->
+                                other < firstIndex
+                                        ? graph.getStages(other)
+                                        : stages.get(other - firstIndex));
+            }
+        }
+    }
+
+    private static void checkEarlierStage(int inputIndex, int stageIndex) {
+        checkRule(
+                inputIndex >= 0 && inputIndex < stageIndex,
+                "input stage_index=" + inputIndex + " is not an earlier stage");
+    }
+
+    private void validateInputs(int stageIndex, Stage stage, IntFunction<Stage> getStage) {
         Set<InputKind> kinds = EnumSet.noneOf(InputKind.class);
         for (StageInput input : stage.getInputsList()) {
             int inputIndex = input.getStageIndex();
+            checkEarlierStage(inputIndex, stageIndex);
             checkRule(
-                    inputIndex >= 0 && inputIndex < stageIndex,
-                    "input stage_index=" + inputIndex + " is not an earlier stage");
-            OutputKind inputOutputKind = graph.getStages(inputIndex).getOutputKind();
+                    !getStage.apply(inputIndex).getIsTemplate(),
+                    "input stage " + inputIndex + " is a template");
+            OutputKind inputOutputKind = getStage.apply(inputIndex).getOutputKind();
             checkRule(input.getKind() != InputKind.UNRECOGNIZED, "an input kind is unknown");
             checkRule(
                     inputOutputKind != OutputKind.OUTPUT_KIND_SINK,
@@ -78,7 +129,7 @@ final class GraphValidator {
                                     && input.getKind() != InputKind.INPUT_KIND_ADDRESSED)
                             || inputOutputKind == OutputKind.OUTPUT_KIND_SHUFFLED,
                     "the output of shuffle input stage " + inputIndex + " is not shuffled");
-            Stage producer = graph.getStages(inputIndex);
+            Stage producer = getStage.apply(inputIndex);
             checkRule(
                     !ConditionalStages.isConditional(producer)
                             || input.getKind() == InputKind.INPUT_KIND_ADDRESSED
@@ -92,7 +143,7 @@ final class GraphValidator {
         }
         kinds.retainAll(Set.of(InputKind.INPUT_KIND_NARROW, InputKind.INPUT_KIND_SHUFFLE));
         checkRule(
-                kinds.size() + (stage.hasSource() ? 1 : 0) <= 1,
+                kinds.size() + (stage.hasSource() ? 1 : 0) + (stage.hasGather() ? 1 : 0) <= 1,
                 "it combines more than one of a source, narrow inputs and shuffle inputs");
         checkRule(
                 !stage.getDivisibleRanges()
@@ -126,6 +177,14 @@ final class GraphValidator {
             checkRule(consumedStages.get(stageIndex), "it does not lead to a sink");
             return;
         }
+        if (stage.getIsInBranch()) {
+            checkRule(
+                    stage.getFileSuffix().equals(FileLists.SUFFIX),
+                    "it is a sink of a branch, but writes no file list");
+            if (!branchOutputNames.add(stage.getOutputName())) {
+                return;
+            }
+        }
         validateOutputName(stage.getOutputName(), stage.getFileSuffix());
     }
 
@@ -152,7 +211,7 @@ final class GraphValidator {
         }
     }
 
-    private static void checkRule(boolean isSatisfied, String violation) {
+    static void checkRule(boolean isSatisfied, String violation) {
         if (!isSatisfied) {
             throw new IllegalArgumentException(violation);
         }

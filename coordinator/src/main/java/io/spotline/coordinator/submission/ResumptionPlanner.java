@@ -228,6 +228,9 @@ public final class ResumptionPlanner {
                     "the digests of an earlier release do not prove that it is unchanged");
         }
         RetainedStage stage = stages.get(index);
+        if (stage.getPlan().getIsTemplate() || stage.getPlan().hasGather()) {
+            return createRerun("the branches of a scatter are not reused");
+        }
         Stage.Builder plan = stage.getPlan().toBuilder();
         for (StageInput.Builder input : plan.getInputsBuilderList()) {
             StageReuse producer = resumption.getStages(input.getStageIndex());

@@ -3,9 +3,13 @@ package io.spotline.coordinator.submission;
 /** The limits on requests. docs/rest-api.md states them. */
 public final class SizeLimits {
     public static final int MAX_JAR_BYTES = 512 << 20;
-    public static final int MAX_REQUEST_BYTES = 16 << 20;
+    public static final int MAX_REQUEST_BYTES = 32 << 20;
     public static final int MAX_NAME_LENGTH = 256;
     static final int MAX_STAGE_COUNT = 20_000;
+
+    /** The leader needs about 4 KB for each; see journal/branches.md. */
+    static final int MAX_BRANCH_STAGE_COUNT = 2_000_000;
+
     static final int MAX_INPUT_FILE_COUNT = 250_000;
 
     /** The submission record with its pinned inputs, about 150 bytes per split. */

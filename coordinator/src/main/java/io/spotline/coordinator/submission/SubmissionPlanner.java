@@ -1,37 +1,22 @@
 package io.spotline.coordinator.submission;
 
 import io.spotline.coordinator.metadata.StoreLayout;
-import io.spotline.format.source.CommittedInputs;
-import io.spotline.format.source.InputSplits;
 import io.spotline.format.source.PinnedInputs;
-import io.spotline.format.source.SideFilePlanner;
-import io.spotline.format.source.SplitPlanner;
-import io.spotline.plan.ConditionalStages;
 import io.spotline.plan.InputLimits;
 import io.spotline.protocol.Releases;
-import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobSubmitted;
-import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.scheduler.PolicyKind;
-import io.spotline.storage.directory.LocalInputs;
-import io.spotline.storage.input.PlainDirectories;
-import io.spotline.storage.object.ObjectInfo;
-import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.output.CommittedOutputs;
 import io.spotline.storage.output.OutputConflictException;
 import io.spotline.storage.output.OutputPublisher;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 
 /** Turns a request into a {@code job_submitted} record, or refuses it. Thread-safe. */
 public final class SubmissionPlanner {
@@ -193,45 +178,7 @@ public final class SubmissionPlanner {
         long jarGeneration = jars.findGeneration(currentJarGeneration, definition.getJarSha256());
         jars.checkClass(jarGeneration, definition.getJarSha256(), definition.getClassName());
         StageGraph.Builder graph = submission.getGraph().toBuilder();
-        // Sources with the same glob must see the same versions of the same objects.
-        Map<String, List<InputSplit>> objectsByGlob = new HashMap<>(Map.of("", List.of()));
-        LocalInputs localInputs = new LocalInputs(store);
-        PlainDirectories plainDirectories = new PlainDirectories();
-        long fileCount = 0;
-        long planBytes = submission.getSerializedSize();
-        for (int stageIndex = 0; stageIndex < graph.getStagesCount(); stageIndex++) {
-            if (!graph.getStages(stageIndex).hasSource()
-                    || ConditionalStages.isConditional(graph.getStages(stageIndex))) {
-                continue;
-            }
-            Source source = graph.getStages(stageIndex).getSource();
-            String directoryName = source.getSideFiles().getDirectoryName();
-            List<InputSplit> objects =
-                    directoryName.isEmpty()
-                            ? objectsByGlob.get(source.getGlob())
-                            : listInputs(source, localInputs, plainDirectories);
-            if (objects == null) {
-                objects = listInputs(source, localInputs, plainDirectories);
-                objectsByGlob.put(source.getGlob(), objects);
-            }
-            fileCount += objects.size();
-            SizeLimits.checkLimit(
-                    "the input file count", fileCount, SizeLimits.MAX_INPUT_FILE_COUNT);
-            Source pinned =
-                    source.toBuilder()
-                            .clearTasks()
-                            .addAllTasks(SplitPlanner.planTasks(source, objects, this::readPrefix))
-                            .build();
-            planBytes += pinned.getSerializedSize();
-            SizeLimits.checkLimit("the plan size in bytes", planBytes, SizeLimits.MAX_PLAN_BYTES);
-            graph.getStagesBuilder(stageIndex).setSource(pinned);
-        }
-        try {
-            plainDirectories.checkReusedDirectories(store);
-            SideFilePlanner.checkPaths(graph);
-        } catch (IllegalArgumentException e) {
-            throw ErrorCode.INVALID_REQUEST.createException(String.valueOf(e.getMessage()));
-        }
+        new SourcePinner(store, submission.getSerializedSize()).pinSources(graph);
         InputLimits.scaleLimits(graph);
         return submission.toBuilder()
                 .setDefinition(
@@ -241,36 +188,5 @@ public final class SubmissionPlanner {
                 .setJarGeneration(jarGeneration)
                 .setGraph(graph)
                 .build();
-    }
-
-    private List<InputSplit> listInputs(
-            Source source, LocalInputs localInputs, PlainDirectories plainDirectories)
-            throws IOException {
-        String glob = source.getGlob();
-        String directoryName = source.getSideFiles().getDirectoryName();
-        List<InputSplit> objects;
-        try {
-            objects =
-                    directoryName.isEmpty()
-                            ? CommittedInputs.expandGlob(store, glob, localInputs, plainDirectories)
-                            : SideFilePlanner.listDirectory(
-                                    store, glob, directoryName, localInputs);
-        } catch (ObjectNotFoundException e) {
-            throw ErrorCode.MISSING_INPUT.createException("input " + glob + ": " + e.getMessage());
-        } catch (IllegalArgumentException e) {
-            throw ErrorCode.INVALID_REQUEST.createException(
-                    "input " + glob + ": " + e.getMessage());
-        }
-        if (objects.isEmpty()) {
-            throw ErrorCode.MISSING_INPUT.createException("no file matches the input " + glob);
-        }
-        return objects;
-    }
-
-    private byte[] readPrefix(InputSplit split, int byteCount) throws IOException {
-        ObjectInfo object = InputSplits.convertToObject(split);
-        try (InputStream input = store.openRange(object, 0, byteCount)) {
-            return input.readAllBytes();
-        }
     }
 }

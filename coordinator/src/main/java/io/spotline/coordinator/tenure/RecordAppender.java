@@ -6,6 +6,7 @@ import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.RecordOutcome;
 import io.spotline.protocol.message.StageCompleted;
+import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StateCommand;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.TenureStart;
@@ -60,18 +61,20 @@ public final class RecordAppender {
         } else if (record.hasStageCompleted()) {
             StageCompleted completion = record.getStageCompleted();
             int stageIndex = completion.getStageIndex();
+            StageGraph graph =
+                    member.getState()
+                            .findActiveSubmission(jobId)
+                            .orElse(JobSubmitted.getDefaultInstance())
+                            .getGraph();
+            // The stages of branches would displace all other lines.
+            if (stageIndex >= graph.getStagesCount()) {
+                return;
+            }
             int taskCount =
                     completion.getTaskIndexesCount() == 0
                             ? completion.getDigestsCount()
                             : completion.getTaskIndexesList().getLast() + 1;
-            String stageName =
-                    member.getState()
-                            .findActiveSubmission(jobId)
-                            .filter(JobSubmitted::hasGraph)
-                            .map(
-                                    submission ->
-                                            submission.getGraph().getStages(stageIndex).getName())
-                            .orElse("");
+            String stageName = graph.getStages(stageIndex).getName();
             proposeLogMessage(
                     jobId,
                     "completed stage %d (%s) with %d tasks"

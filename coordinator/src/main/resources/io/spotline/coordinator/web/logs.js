@@ -5,7 +5,7 @@ const TIME_COLUMN = createNumberColumn("Time", (entry) => entry.epoch_seconds, f
 const TASK_LOG_COLUMNS = [
   TIME_COLUMN,
   createNumberColumn("Stage", (entry) => entry.stage_index, String),
-  createNumberColumn("Task", (entry) => entry.partition_index, String),
+  createNumberColumn("Task", (entry) => entry.partition_index, (index, entry) => `${entry.branch_name} ${index}`.trim()),
   createTextColumn("Source", (entry) => entry.source, "label"),
   { heading: "Line", getContent: (entry) => entry.text, style: "exact" },
 ];

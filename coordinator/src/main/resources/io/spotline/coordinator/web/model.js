@@ -38,7 +38,14 @@ function findCurrentForecast(job) {
 }
 
 function isStageComplete(stage) {
-  return stage.reused || (stage.task_count > 0 && stage.finished_task_count >= stage.task_count);
+  const awaitsBranches = stage.branch_counts?.pending_count + stage.branch_counts?.running_count > 0;
+  return stage.reused || (stage.task_count > 0 && stage.finished_task_count >= stage.task_count && !awaitsBranches);
+}
+
+/** Returns a text such as "3 completed, 2 running" for the BranchCounts of a job or a stage. */
+function formatBranchCounts(counts) {
+  const states = ["completed", "running", "pending", "failed"].filter((state) => counts[`${state}_count`] > 0);
+  return states.map((state) => `${formatCount(counts[`${state}_count`])} ${state}`).join(", ") || "none";
 }
 
 /**

@@ -2,8 +2,8 @@
 
 const MAX_ACCOUNTING_AGE_SECONDS = 5;
 
-function createFailureAlert({ message, stage_name, operator_name, input, attempt_count, stack_trace }) {
-  const fields = Object.entries({ stage: stage_name, operator: operator_name, input, attempts: attempt_count });
+function createFailureAlert({ message, branch_name, stage_name, operator_name, input, attempt_count, stack_trace }) {
+  const fields = Object.entries({ branch: branch_name, stage: stage_name, operator: operator_name, input, attempts: attempt_count });
   return createAlert(
     "failure",
     createElement("strong", {}, message),
@@ -26,6 +26,7 @@ function createAlerts(job) {
       `${formatCountedNoun(job.rejected_record_count, "bad record")} skipped. A completed job lists them in the output that allowBadRecords names.`,
   ];
   const notices = [
+    job.branch_counts && `Branches: ${formatBranchCounts(job.branch_counts)}.`,
     !isJobEnded(job) && job.wall_seconds - job.accounted_wall_seconds > MAX_ACCOUNTING_AGE_SECONDS &&
       `The compute time and the bill are as of ${formatDuration(job.accounted_wall_seconds)}. They advance when the store is writable.`,
     job.resumed_job_id &&

@@ -43,7 +43,10 @@ const STAGE_COLUMNS = [
   createNumberColumn("Duration", (stage) => stage.interval?.seconds, formatDuration),
   { heading: "By cause", getContent: createCauseBar },
   createNumberColumn("Tasks", (stage) => stage.task_count, (count, stage) =>
-    stage.reused ? "reused" : `${formatCount(stage.finished_task_count)} / ${formatCount(count)}`,
+    stage.reused
+      ? "reused"
+      : `${formatCount(stage.finished_task_count)} / ${formatCount(count)}` +
+        (stage.branch_counts ? ` (branches: ${formatBranchCounts(stage.branch_counts)})` : ""),
   ),
   createNumberColumn("Records", (stage) => stage.record_count, formatCount),
   createNumberColumn("Stored", (stage) => stage.stored_bytes, formatBytes),
@@ -117,6 +120,7 @@ function createStageDetails(stage) {
   const counters = Object.entries(stage.counters).map(([name, value]) => `${name} ${formatCount(BigInt(value))}`);
   const lines = [
     stage.reuse_description && `${stage.reused ? "Reused" : "Not reused"}: ${stage.reuse_description}`,
+    stage.slowest_branch_name && `Its slowest task is in the branch ${stage.slowest_branch_name}.`,
     stage.times && `Wall time: ${formatTimeCauses(stage.times)}.`,
     stage.source_bytes > 0 && `Its tasks read ${formatBytes(stage.source_bytes)}, and waited for the store for ${formatPercentage(stage.store_wait_share, 1)} of their time.`,
     stage.run_count > 0 && `Its divided tasks stored ${formatCountedNoun(stage.run_count, "run")}.`,

@@ -114,9 +114,7 @@ public final class FileAssembler extends Operator<FileItem> {
     }
 
     private int getFileCount() {
-        return definition.layout() == FileOutput.Layout.DIRECTORY_PER_KEY
-                ? Math.max(1, sections.size())
-                : 1;
+        return definition.layout().hasParts() ? Math.max(1, sections.size()) : 1;
     }
 
     private void appendSegment(FileItem segment) throws IOException {
@@ -153,7 +151,7 @@ public final class FileAssembler extends Operator<FileItem> {
         String baseName = definition.getBaseName(Objects.requireNonNull(key));
         String extension = definition.format().getExtension();
         int partIndex = Objects.checkIndex(openedFileCount++, getFileCount());
-        boolean isPart = definition.layout() == FileOutput.Layout.DIRECTORY_PER_KEY;
+        boolean isPart = definition.layout().hasParts();
         String path =
                 isPart
                         ? OutputLayout.getFinalPath(baseName, extension, partIndex, getFileCount())

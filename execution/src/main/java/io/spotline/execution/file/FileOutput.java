@@ -14,12 +14,14 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The definition of a {@code FileSink}'s output.
  *
+ * @param branchName null outside branches
  * @param requiredKeys the keys that get a file without records, in text order
  * @param hasHeaders whether the side input of each operator is the output's {@link Header} records
  * @param isText whether {@code format} writes lines; null in a job whose file lists do not record
@@ -27,18 +29,28 @@ import org.jspecify.annotations.Nullable;
  */
 public record FileOutput<T>(
         String name,
+        @Nullable String branchName,
         Layout layout,
         OutputFormat<T> format,
         List<String> requiredKeys,
         boolean hasHeaders,
         @Nullable Boolean isText) {
-    /** The key of all records of a {@link Layout#SINGLE_FILE}. */
+    /** The key of all records of a layout with {@link Layout#hasSingleKey}. */
     public static final String SINGLE_KEY = "";
 
     public enum Layout {
         SINGLE_FILE,
+        SINGLE_DIRECTORY,
         FILE_PER_KEY,
-        DIRECTORY_PER_KEY
+        DIRECTORY_PER_KEY;
+
+        public boolean hasSingleKey() {
+            return this == SINGLE_FILE || this == SINGLE_DIRECTORY;
+        }
+
+        boolean hasParts() {
+            return this == SINGLE_DIRECTORY || this == DIRECTORY_PER_KEY;
+        }
     }
 
     public record Header(String key, String text) {}
@@ -48,10 +60,16 @@ public record FileOutput<T>(
     /** The sort key of an {@link EncodedRecord} in a sorted format. */
     public record Position(String key, long sortKey) {}
 
-    /** Returns the file's name without its extension, or the name of the key's directory. */
+    /**
+     * Returns the file's path in the output without its extension, or that of the key's directory.
+     */
     String getBaseName(String key) {
+        if (layout.hasSingleKey()) {
+            return branchName == null ? name : KeyNames.encodeKey(branchName);
+        }
         try {
-            return layout == Layout.SINGLE_FILE ? name : KeyNames.encodeKey(key);
+            return (branchName == null ? "" : KeyNames.encodeKey(branchName) + "/")
+                    + KeyNames.encodeKey(key);
         } catch (IllegalArgumentException exception) {
             throw new MalformedRecordException(String.valueOf(exception.getMessage()));
         }
@@ -59,7 +77,7 @@ public record FileOutput<T>(
 
     FileEncoder<T> createEncoder(OperatorContext context, String key) {
         return format.createEncoder(
-                layout == Layout.SINGLE_FILE ? name : key,
+                layout.hasSingleKey() ? Objects.requireNonNullElse(branchName, name) : key,
                 getHeaders(context).getOrDefault(key, List.of()),
                 PinnedObjects.createReader(context.task().getEnvironment()));
     }

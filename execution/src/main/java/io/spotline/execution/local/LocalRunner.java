@@ -7,27 +7,22 @@ import io.spotline.execution.jvm.JobDefaultsScope;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.plan.JobLoader;
 import io.spotline.format.partition.Compression;
-import io.spotline.format.source.CommittedInputs;
-import io.spotline.format.source.SideFilePlanner;
-import io.spotline.format.source.SplitPlanner;
+import io.spotline.plan.BranchPlans;
 import io.spotline.plan.BucketSample;
-import io.spotline.plan.InputLimits;
+import io.spotline.plan.Gathers;
 import io.spotline.plan.SourceSplits;
 import io.spotline.plan.StageLayouts;
 import io.spotline.plan.StageLayouts.InputShape;
+import io.spotline.plan.TaskStages;
 import io.spotline.protocol.DefinitionSet;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.HeavyBucket;
-import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
-import io.spotline.protocol.message.RejectedRecord;
-import io.spotline.protocol.message.RejectsOutput;
 import io.spotline.protocol.message.SideOutput;
-import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
@@ -35,33 +30,31 @@ import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TsvColumns;
 import io.spotline.storage.ObjectStores;
-import io.spotline.storage.directory.LocalInputs;
-import io.spotline.storage.input.PlainDirectories;
 import io.spotline.storage.manifest.FileLists;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.TsvValues;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.output.LocalManifests;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the stages of a job one after another, each on a pool of threads. */
 public final class LocalRunner {
@@ -76,7 +69,10 @@ public final class LocalRunner {
         }
     }
 
-    /** A finished stage. Its partitions have their digests, sizes and compute times. */
+    /**
+     * A finished stage. Its partitions have their digests, sizes and compute times. A template
+     * stage has those of all branches.
+     */
     public record StageResult(String name, List<PartitionInfo> partitions) {
         SideOutput sumSideOutputs() {
             return SideOutputs.sumParts(
@@ -84,25 +80,33 @@ public final class LocalRunner {
         }
     }
 
+    private record FinishedStage(SideOutputs.StageSum sum, List<PartitionInfo> partitions) {}
+
     private final LoadedJob job;
     private final Options options;
     private final ObjectStore store;
     private final ExecutorService executor;
     private final Path outputDirectory;
     private final Path scratchDirectory;
-    private final StageGraph.Builder graph;
+    private final StageGraph graph;
     private final LocalSideFiles sideFiles;
-    private final Map<Integer, StageOutput> outputsByStageIndex = new HashMap<>();
-    private final Set<String> namedTextOutputs = new HashSet<>();
+    private final Map<Integer, StageOutput> outputsByStageIndex = new ConcurrentHashMap<>();
+
     private final AtomicBoolean hasFailed = new AtomicBoolean();
 
-    private LocalRunner(LoadedJob job, Options options, Path outputDirectory) throws IOException {
+    private LocalRunner(
+            LoadedJob job,
+            StageGraph graph,
+            ObjectStore store,
+            Options options,
+            Path outputDirectory)
+            throws IOException {
         this.job = job;
         this.options = options;
         this.outputDirectory = Files.createDirectories(outputDirectory);
         this.scratchDirectory = Files.createTempDirectory(outputDirectory, "_scratch");
-        this.store = ObjectStores.createDefault();
-        this.graph = job.getStageGraph().toBuilder().clearStages();
+        this.store = store;
+        this.graph = graph;
         this.sideFiles = new LocalSideFiles(graph, store, scratchDirectory);
         this.executor = Executors.newFixedThreadPool(options.threadCount());
     }
@@ -126,11 +130,20 @@ public final class LocalRunner {
      */
     public static List<StageResult> runJob(LoadedJob job, Options options, Path outputDirectory)
             throws TaskFailedException, IOException, InterruptedException {
-        LocalRunner runner = new LocalRunner(job, options, outputDirectory);
-        try (var _ = JobDefaultsScope.openScope()) {
-            return runner.runStages();
-        } finally {
-            runner.releaseResources();
+        try (ObjectStore store = ObjectStores.createDefault();
+                var _ = JobDefaultsScope.openScope()) {
+            LocalRunner runner =
+                    new LocalRunner(
+                            job,
+                            LocalSources.pinSources(job.getStageGraph(), store),
+                            store,
+                            options,
+                            outputDirectory);
+            try {
+                return runner.runStages();
+            } finally {
+                runner.releaseResources();
+            }
         }
     }
 
@@ -144,148 +157,164 @@ public final class LocalRunner {
     private List<StageResult> runStages()
             throws TaskFailedException, IOException, InterruptedException {
 
-        int[] remainingReadCounts = new int[job.getStageGraph().getStagesCount()];
-        for (Stage stage : job.getStageGraph().getStagesList()) {
-            graph.addStages(stage.hasSource() ? planSource(stage) : stage);
+        BranchPlans plans = new BranchPlans(graph);
+        int[] remainingReadCounts = new int[graph.getStagesCount()];
+        Map<String, Stage> sinksByOutputName = new LinkedHashMap<>();
+        for (Stage stage : graph.getStagesList()) {
             stage.getInputsList().forEach(input -> remainingReadCounts[input.getStageIndex()]++);
-            if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK) {
+            if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK
+                    && sinksByOutputName.putIfAbsent(stage.getOutputName(), stage) == null) {
                 Files.createDirectory(outputDirectory.resolve(stage.getOutputName()));
             }
         }
-        SideFilePlanner.checkPaths(graph);
-        InputLimits.scaleLimits(graph);
-        List<StageResult> results = new ArrayList<>();
-        for (Stage stage : graph.getStagesList()) {
-            results.add(new StageResult(stage.getName(), runStage(stage, results.size())));
-            checkHeaderDefinitions(results.getLast());
-            if (graph.hasRejectsOutput()) {
-                checkRejectedRecordCount(results, graph.getRejectsOutput());
+        List<StageResult> results =
+                graph.getStagesList().stream()
+                        .map(stage -> new StageResult(stage.getName(), new ArrayList<>()))
+                        .toList();
+        RejectedRecordLimit rejects = new RejectedRecordLimit(graph.getRejectsOutput());
+        List<SideOutputs.StageSum> sums = new ArrayList<>();
+        for (int stageIndex = 0; stageIndex < graph.getStagesCount(); stageIndex++) {
+            Stage stage = graph.getStages(stageIndex);
+            for (FinishedStage finished :
+                    stage.getIsTemplate()
+                            ? runBranches(plans, stageIndex)
+                            : List.of(runStage(plans, stage, stageIndex))) {
+                results.get(plans.findTemplateIndex(finished.sum().stageIndex()))
+                        .partitions()
+                        .addAll(finished.partitions());
+                sums.add(finished.sum());
+                rejects.addStage(finished.sum());
             }
             for (StageInput input : stage.getInputsList()) {
-                if (--remainingReadCounts[input.getStageIndex()] == 0) {
+                if (--remainingReadCounts[input.getStageIndex()] == 0
+                        && outputsByStageIndex.containsKey(input.getStageIndex())) {
                     releaseOutput(input.getStageIndex());
                 }
             }
         }
         if (graph.hasRejectsOutput()) {
-            writeRejects(results, graph.getRejectsOutput().getOutputName());
+            writeRejects(sums, graph.getRejectsOutput().getOutputName());
         }
-        updateManifest(results);
+        Map<String, TsvColumns> columnsByOutput = SideOutputs.describeTsvOutputs(graph, sums);
+        for (Stage sink : sinksByOutputName.values()) {
+            finishOutput(sink, columnsByOutput.get(sink.getOutputName()));
+        }
         return results;
     }
 
-    private static void checkHeaderDefinitions(StageResult result) throws TaskFailedException {
+    /**
+     * Runs the branches of the scatter whose first template stage is {@code stageIndex}, if there
+     * is one.
+     */
+    private List<FinishedStage> runBranches(BranchPlans plans, int stageIndex)
+            throws TaskFailedException, IOException, InterruptedException {
+        List<Callable<List<FinishedStage>>> branches =
+                IntStream.range(0, graph.getBranchesCount())
+                        .filter(
+                                index ->
+                                        graph.getScatters(plans.getScatterIndex(index))
+                                                        .getFirstTemplateIndex()
+                                                == stageIndex)
+                        .<Callable<List<FinishedStage>>>mapToObj(
+                                index -> () -> runBranch(plans, index))
+                        .toList();
+        try (ExecutorService drivers = Executors.newFixedThreadPool(options.threadCount())) {
+            return getResults(drivers.invokeAll(branches)).stream().flatMap(List::stream).toList();
+        }
+    }
+
+    private List<FinishedStage> runBranch(BranchPlans plans, int branchIndex)
+            throws TaskFailedException, IOException, InterruptedException {
+        int firstIndex = plans.getFirstStageIndex(branchIndex);
+        List<FinishedStage> stages = new ArrayList<>();
+        try {
+            for (Stage stage : plans.createStages(branchIndex)) {
+                stages.add(runStage(plans, stage, firstIndex + stages.size()));
+            }
+        } catch (TaskFailedException exception) {
+            throw new TaskFailedException(
+                    exception.getKind(),
+                    exception.getFailure().toBuilder()
+                            .setBranchName(plans.describeTask(firstIndex).getName())
+                            .build(),
+                    exception.getCause());
+        }
+        for (int index = 0; index < stages.size(); index++) {
+            if (outputsByStageIndex.containsKey(firstIndex + index)
+                    && !plans.getShape(branchIndex).getGatheredStageIndexesList().contains(index)) {
+                releaseOutput(firstIndex + index);
+            }
+        }
+        return stages;
+    }
+
+    private static void checkHeaderDefinitions(SideOutputs.StageSum stageSum)
+            throws TaskFailedException {
         Optional<String> conflict =
-                DefinitionSet.findConflict(result.sumSideOutputs().getHeaderDefinitionsList());
+                DefinitionSet.findConflict(stageSum.sum().getHeaderDefinitionsList());
         if (conflict.isPresent()) {
             throw new TaskFailedException(
                     FailureKind.FAILURE_KIND_FATAL,
                     Failure.newBuilder()
                             .setMessage(conflict.get())
-                            .setStageName(result.name())
+                            .setStageName(stageSum.stage().getName())
                             .build(),
                     null);
         }
     }
 
-    private static void checkRejectedRecordCount(List<StageResult> results, RejectsOutput output)
-            throws TaskFailedException {
-        Optional<RejectedRecord> excess =
-                results.stream()
-                        .flatMap(
-                                result -> result.sumSideOutputs().getRejectedRecordsList().stream())
-                        .skip(output.getMaxRecordCount())
-                        .findFirst();
-        if (excess.isPresent()) {
-            throw new TaskFailedException(
-                    FailureKind.FAILURE_KIND_FATAL,
-                    SideOutputs.describeExcess(excess.get(), output)
-                            .setStageName(results.getLast().name())
-                            .build(),
-                    null);
-        }
+    /** Moves the named files of {@code sink} to its output, and updates the manifest. */
+    private void finishOutput(Stage sink, @Nullable TsvColumns columns) throws IOException {
+        Path directory = outputDirectory.resolve(sink.getOutputName());
+        boolean isText =
+                sink.getFileSuffix().equals(FileLists.SUFFIX)
+                        ? new LocalOutputStore(store, scratchDirectory)
+                                .moveFiles(sink.getOutputName(), directory)
+                        : !sink.getFileSuffix().endsWith(".parquet");
+        LocalManifests.updateOutput(
+                store,
+                outputDirectory,
+                sink.getOutputName(),
+                columns != null || (isText && TextParts.needsManifest(directory)),
+                isText,
+                columns == null
+                        ? null
+                        : new TsvValues(
+                                columns.getPeriodColumnsList(), columns.getNullColumnsList()));
     }
 
-    private void updateManifest(List<StageResult> results) throws IOException {
-        Map<String, TsvColumns> columnsByOutput =
-                SideOutputs.describeTsvOutputs(
-                        job.getStageGraph(),
-                        results.stream().map(StageResult::sumSideOutputs).toList());
-        for (Stage stage : job.getStageGraph().getStagesList()) {
-            if (stage.getOutputKind() == OutputKind.OUTPUT_KIND_SINK) {
-                TsvColumns columns = columnsByOutput.get(stage.getOutputName());
-                LocalManifests.updateOutput(
-                        store,
-                        outputDirectory,
-                        stage.getOutputName(),
-                        columns != null
-                                || (isTextOutput(stage)
-                                        && TextParts.needsManifest(
-                                                outputDirectory.resolve(stage.getOutputName()))),
-                        isTextOutput(stage),
-                        columns == null
-                                ? null
-                                : new TsvValues(
-                                        columns.getPeriodColumnsList(),
-                                        columns.getNullColumnsList()));
-            }
-        }
-    }
-
-    private boolean isTextOutput(Stage sink) {
-        return sink.getFileSuffix().equals(FileLists.SUFFIX)
-                ? namedTextOutputs.contains(sink.getOutputName())
-                : !sink.getFileSuffix().endsWith(".parquet");
-    }
-
-    private void writeRejects(List<StageResult> results, String outputName) throws IOException {
+    private void writeRejects(List<SideOutputs.StageSum> sums, String outputName)
+            throws IOException {
         Files.createDirectory(outputDirectory.resolve(outputName));
         Files.write(
                 outputDirectory.resolve(
                         OutputLayout.getFinalPath(
                                 outputName, SideOutputs.REJECTS_FILE_SUFFIX, 0, 1)),
-                SideOutputs.formatRejects(
-                                results.stream().map(StageResult::sumSideOutputs).toList())
+                SideOutputs.formatRejects(sums.stream().map(SideOutputs.StageSum::sum).toList())
                         .toByteArray());
     }
 
-    private Stage planSource(Stage stage) throws IOException {
-        Source source = stage.getSource();
-        List<InputSplit> objects = new ArrayList<>();
-        if (!source.getGlob().isEmpty()) {
-            String glob = StorageUris.resolveGlob(source.getGlob(), Path.of(""));
-            String directoryName = source.getSideFiles().getDirectoryName();
-            LocalInputs localInputs = new LocalInputs(store);
-            objects.addAll(
-                    directoryName.isEmpty()
-                            ? CommittedInputs.expandGlob(
-                                    store, glob, localInputs, new PlainDirectories())
-                            : SideFilePlanner.listDirectory(
-                                    store, glob, directoryName, localInputs));
-            if (objects.isEmpty()) {
-                throw new FileNotFoundException("No file matches glob=" + glob);
-            }
-        }
-        Stage.Builder planned = stage.toBuilder();
-        planned.getSourceBuilder()
-                .addAllTasks(SplitPlanner.planTasks(source, objects, this::readPrefix));
-        return planned.build();
-    }
-
-    private byte[] readPrefix(InputSplit object, int byteCount) throws IOException {
-        try (InputStream input = LocalEnvironment.openObject(store, object, 0)) {
-            return input.readNBytes(byteCount);
-        }
-    }
-
-    private List<PartitionInfo> runStage(Stage stage, int stageIndex)
+    private FinishedStage runStage(BranchPlans plans, Stage stage, int stageIndex)
             throws TaskFailedException, IOException, InterruptedException {
         List<StageOutput> inputs =
                 stage.getInputsList().stream()
                         .map(input -> getOutput(input.getStageIndex()))
                         .toList();
         List<InputShape> shapes = inputs.stream().map(StageOutput::getShape).toList();
-        StageLayout layout = StageLayouts.chooseLayout(stage, shapes);
+        List<InputShape> gatheredShapes = new ArrayList<>();
+        List<Gathers.GatheredPartition> gatheredPartitions = new ArrayList<>();
+        for (int gatheredIndex :
+                stage.hasGather()
+                        ? plans.listGatheredStageIndexes(stage.getGather())
+                        : List.<Integer>of()) {
+            gatheredShapes.add(getOutput(gatheredIndex).getShape());
+            IntStream.range(0, gatheredShapes.getLast().layout().getTaskCount())
+                    .forEach(
+                            index ->
+                                    gatheredPartitions.add(
+                                            new Gathers.GatheredPartition(gatheredIndex, index)));
+        }
+        StageLayout layout = Gathers.chooseLayout(stage, shapes, gatheredShapes);
         List<Callable<PartitionInfo>> tasks = new ArrayList<>();
         for (int index = 0; index < layout.getTaskCount(); index++) {
             TaskSpec.Builder task =
@@ -300,20 +329,26 @@ public final class LocalRunner {
             if (stage.hasSource()) {
                 SourceSplits.addSplits(stage.getSource(), index, task);
             }
-            Path file = getOutputFile(stage, layout, index);
-            tasks.add(() -> runTask(task.build(), inputs, file));
+            if (stage.getIsInBranch()) {
+                task.setBranch(plans.describeTask(stageIndex))
+                        .addAllStageInputs(stage.getInputsList());
+            } else if (stage.hasGather()) {
+                Gathers.addInputs(
+                        stage,
+                        gatheredPartitions.subList(
+                                StageLayouts.computeBoundary(
+                                        gatheredPartitions.size(), layout.getTaskCount(), index),
+                                StageLayouts.computeBoundary(
+                                        gatheredPartitions.size(),
+                                        layout.getTaskCount(),
+                                        index + 1)),
+                        task);
+            }
+            Path file = getOutputFile(stage, stageIndex, layout, index);
+            tasks.add(() -> runTask(stage, task.build(), file));
         }
         List<PartitionInfo> partitions = getResults(executor.invokeAll(tasks));
-        if (stage.getFileSuffix().equals(FileLists.SUFFIX)) {
-            boolean isText =
-                    new LocalOutputStore(store, scratchDirectory)
-                            .moveFiles(
-                                    stage.getOutputName(),
-                                    outputDirectory.resolve(stage.getOutputName()));
-            if (isText) {
-                namedTextOutputs.add(stage.getOutputName());
-            }
-        }
+
         if (stage.getOutputKind() != OutputKind.OUTPUT_KIND_SINK) {
             long rawBytes = partitions.stream().mapToLong(PartitionInfo::getRawBytes).sum();
             StageOutput output =
@@ -321,10 +356,16 @@ public final class LocalRunner {
                             new InputShape(layout, rawBytes, listHeavyBuckets(layout, partitions)));
             outputsByStageIndex.put(stageIndex, output);
             for (int index = 0; index < layout.getTaskCount(); index++) {
-                output.addPartition(getOutputFile(stage, layout, index));
+                output.addPartition(getOutputFile(stage, stageIndex, layout, index));
             }
         }
-        return partitions;
+        SideOutputs.StageSum sum =
+                new SideOutputs.StageSum(
+                        stageIndex,
+                        stage,
+                        new StageResult(stage.getName(), partitions).sumSideOutputs());
+        checkHeaderDefinitions(sum);
+        return new FinishedStage(sum, partitions);
     }
 
     private static List<HeavyBucket> listHeavyBuckets(
@@ -342,13 +383,16 @@ public final class LocalRunner {
         return sample.listHeavyBuckets();
     }
 
-    private PartitionInfo runTask(TaskSpec task, List<StageOutput> inputs, Path file)
+    private PartitionInfo runTask(Stage stage, TaskSpec task, Path file)
             throws TaskFailedException {
+        List<StageInput> inputs = TaskStages.bindInputs(stage, task).getInputsList();
         LocalEnvironment environment =
                 new LocalEnvironment(
                         options,
                         store,
-                        index -> inputs.get(index).sliceRange(task.getInputs(index)),
+                        index ->
+                                getOutput(inputs.get(index).getStageIndex())
+                                        .sliceRange(task.getInputs(index)),
                         scratchDirectory,
                         sideFiles,
                         file,
@@ -365,25 +409,36 @@ public final class LocalRunner {
     }
 
     /** Throws the failure that cancelled the other tasks, if there is one. */
-    private static List<PartitionInfo> getResults(List<Future<PartitionInfo>> tasks)
-            throws TaskFailedException {
-        for (Future<PartitionInfo> task : tasks) {
-            if (task.state() == Future.State.FAILED) {
-                if (!(task.exceptionNow() instanceof TaskFailedException failure)) {
-                    throw new IllegalStateException(
-                            "A task failed unexpectedly", task.exceptionNow());
-                }
-                if (failure.getKind() != FailureKind.FAILURE_KIND_CANCELLED) {
-                    throw failure;
-                }
-            }
-        }
-        return tasks.stream().map(Future::resultNow).toList();
+    private static <T> List<T> getResults(List<Future<T>> tasks)
+            throws TaskFailedException, IOException {
+        Throwable failure =
+                tasks.stream()
+                        .filter(task -> task.state() == Future.State.FAILED)
+                        .map(Future::exceptionNow)
+                        .min(
+                                Comparator.comparing(
+                                        cause ->
+                                                cause instanceof TaskFailedException exception
+                                                        && exception.getKind()
+                                                                == FailureKind
+                                                                        .FAILURE_KIND_CANCELLED))
+                        .orElse(null);
+        return switch (failure) {
+            case null -> tasks.stream().map(Future::resultNow).toList();
+            case TaskFailedException exception -> throw exception;
+            case IOException exception -> throw exception;
+            default -> throw new IllegalStateException("A task failed unexpectedly", failure);
+        };
     }
 
-    private Path getOutputFile(Stage stage, StageLayout layout, int partitionIndex) {
+    private Path getOutputFile(
+            Stage stage, int stageIndex, StageLayout layout, int partitionIndex) {
+        String fileName = "partition-" + stageIndex + "-" + partitionIndex;
         if (stage.getOutputKind() != OutputKind.OUTPUT_KIND_SINK) {
-            return scratchDirectory.resolve("partition-" + partitionIndex);
+            return scratchDirectory.resolve(fileName);
+        }
+        if (stage.getFileSuffix().equals(FileLists.SUFFIX)) {
+            return outputDirectory.resolve(stage.getOutputName()).resolve(fileName);
         }
         return outputDirectory.resolve(
                 OutputLayout.getFinalPath(
@@ -408,8 +463,6 @@ public final class LocalRunner {
         executor.close();
         sideFiles.releaseWatches();
         List.copyOf(outputsByStageIndex.keySet()).forEach(this::releaseOutput);
-        try (store) {
-            store.deletePrefix(StorageUris.formatFileUri(scratchDirectory) + "/");
-        }
+        store.deletePrefix(StorageUris.formatFileUri(scratchDirectory) + "/");
     }
 }

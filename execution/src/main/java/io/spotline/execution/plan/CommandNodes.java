@@ -22,21 +22,34 @@ final class CommandNodes {
 
     /** Returns the parents of a command's node: {@code input}, and its side files if it has any. */
     static List<Node> addSideFiles(Graph graph, Node input, Command command) {
-        Dataset<ContentDigest> sideFiles = null;
-        for (Source source : SideFiles.listSources(command)) {
-            StageReader<ContentDigest> reader = SideFiles::emitDigest;
-            Dataset<ContentDigest> digests =
-                    graph.addDataset(
-                            "side files",
-                            new Operation.Read(source, reader),
-                            ContentDigest.class,
-                            List.of(),
-                            source.getGlob());
-            sideFiles = sideFiles == null ? digests : sideFiles.union(digests);
+        List<Source> sources = SideFiles.listSources(command);
+        if (sources.isEmpty()) {
+            return List.of(input);
         }
-        return sideFiles instanceof GraphDataset<ContentDigest> dataset
-                ? List.of(input, dataset.node)
-                : List.of(input);
+        BranchGraph branch = graph.findBranch();
+        Node sharedNode = branch == null ? null : graph.sideFiles.findSharedNode(branch, sources);
+        return List.of(input, sharedNode != null ? sharedNode : readSideFiles(graph, sources));
+    }
+
+    /**
+     * Adds the nodes that read {@code sources}, of which there is at least one, and returns the
+     * last.
+     */
+    static Node readSideFiles(Graph graph, List<Source> sources) {
+        StageReader<ContentDigest> reader = SideFiles::emitDigest;
+        Dataset<ContentDigest> sideFiles =
+                sources.stream()
+                        .<Dataset<ContentDigest>>map(
+                                source ->
+                                        graph.addDataset(
+                                                "side files",
+                                                new Operation.Read(source, reader),
+                                                ContentDigest.class,
+                                                List.of(),
+                                                source.getGlob()))
+                        .reduce(Dataset::union)
+                        .orElseThrow();
+        return ((GraphDataset<?>) sideFiles).node;
     }
 
     /**

@@ -2,9 +2,11 @@ package io.spotline.execution.plan;
 
 import static java.lang.invoke.MethodType.methodType;
 
+import com.dynatrace.hash4j.hashing.HashSink;
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.api.Branches;
 import io.spotline.api.Counter;
 import io.spotline.api.Dataset;
 import io.spotline.api.FileSink;
@@ -28,14 +30,18 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of a job in the order of their definition, which is a topological order. */
 final class Graph {
     private static final int MAX_NODE_COUNT = 1_000_000;
     private static final int MAX_GLOB_NAME_LENGTH = 48;
+    private static final int MAX_NAME_LENGTH = 200;
     private static final Pattern COUNTER_NAME =
             Pattern.compile("(?!\\s*$)[^\\p{Cc}\\p{Cs}]{1,100}");
     private static final long DEFAULT_BROADCAST_LIMIT_BYTES = 256 << 20;
@@ -51,7 +57,9 @@ final class Graph {
                     GraphFileSink.class,
                     GraphFileSink.Steps.class,
                     GraphKeyedDataset.class,
-                    CommandNodes.class);
+                    CommandNodes.class,
+                    GraphScatter.class,
+                    SharedSideFiles.class);
     // By method name and descriptor. Release 0.3.0 wrote these to the rejects output.
     private static final Map<String, String> CALL_SITES_OF_0_3_0 =
             Map.of(
@@ -81,6 +89,21 @@ final class Graph {
     private final List<String> counterNames = new ArrayList<>();
     private @Nullable RejectsOutput rejectsOutput;
 
+    final SharedSideFiles sideFiles = new SharedSideFiles(this);
+    private final List<GraphScatter<?, ?>> scatters = new ArrayList<>();
+
+    /** The shared side files, which are defined last and planned first. */
+    private final List<Node> leadingNodes = new ArrayList<>();
+
+    /**
+     * The first spelling of each output of branches, and its scatter, by the name in lower case.
+     */
+    private final Map<String, Map.Entry<String, GraphScatter<?, ?>>> branchOutputsByName =
+            new HashMap<>();
+
+    /** The branch that is being defined. */
+    private volatile @Nullable BranchGraph branch;
+
     Graph(FormatVersion formatVersion) {
         this.formatVersion = formatVersion;
     }
@@ -97,12 +120,16 @@ final class Graph {
             List<Node> parents,
             Object... parameters) {
         checkOpen();
-        if (nodes.size() == MAX_NODE_COUNT) {
+        BranchGraph currentBranch = findBranch();
+        if ((currentBranch == null ? nodes : currentBranch.nodes).size() == MAX_NODE_COUNT) {
             throw new IllegalArgumentException(
                     "The job exceeds the limit of " + MAX_NODE_COUNT + " operators");
         }
         String signature = formatSignature(kind, recordType, parameters);
         String name = kind + " at " + findCallSite();
+        if (currentBranch != null) {
+            return currentBranch.addNode(operation, recordType, parents, signature, name);
+        }
         Node node = new Node(nodes.size(), operation, recordType, parents, signature, name);
 
         nodes.add(node);
@@ -136,14 +163,106 @@ final class Graph {
             throw new IllegalArgumentException(
                     "outputName=\"%s\" must match %s".formatted(outputName, OUTPUT_NAME));
         }
-        if (!outputNames.add(outputName.toLowerCase(Locale.ROOT))) {
+        String key = outputName.toLowerCase(Locale.ROOT);
+        BranchGraph currentBranch = findBranch();
+        if (currentBranch == null
+                ? !outputNames.add(key)
+                : !reserveBranchOutput(currentBranch, key, outputName)) {
             throw new IllegalArgumentException(
                     "outputName=\"%s\" is used by another output".formatted(outputName));
         }
     }
 
-    void setBroadcastLimit(long limitBytes) {
+    /** The branches of one scatter share an output. */
+    private boolean reserveBranchOutput(BranchGraph writer, String key, String outputName) {
+        Map.Entry<String, GraphScatter<?, ?>> output = Map.entry(outputName, writer.scatter);
+        return !outputNames.contains(key)
+                && writer.outputNames.add(key)
+                && branchOutputsByName.computeIfAbsent(key, _ -> output).equals(output);
+    }
+
+    static void checkName(String name) {
+        if (name.isBlank()
+                || name.length() > MAX_NAME_LENGTH
+                || name.chars().anyMatch(Character::isISOControl)) {
+            throw new IllegalArgumentException(
+                    "name=\"%s\" must have 1 to %d printable characters"
+                            .formatted(name, MAX_NAME_LENGTH));
+        }
+    }
+
+    <T, B extends @Nullable Object> Branches<B> addScatter(
+            List<T> items,
+            Function<? super T, String> getName,
+            Function<? super T, B> defineBranch) {
+        checkOutsideBranch("scatter");
+        GraphScatter<T, B> scatter =
+                new GraphScatter<>(this, scatters.size(), items, getName, defineBranch);
+        scatters.add(scatter);
+        return scatter;
+    }
+
+    List<GraphScatter<?, ?>> getScatters() {
+        return scatters;
+    }
+
+    /** Returns the branch that this thread is defining. */
+    @Nullable BranchGraph findBranch() {
+        BranchGraph current = branch;
+        return current != null && current.thread.equals(Thread.currentThread()) ? current : null;
+    }
+
+    /** Adds the nodes of {@code definition} to {@code newBranch}. Calls must not overlap. */
+    <R> R defineInBranch(BranchGraph newBranch, Supplier<R> definition) {
+        branch = newBranch;
+        try {
+            return definition.get();
+        } finally {
+            branch = null;
+        }
+    }
+
+    /**
+     * Adds the nodes of {@code definition}, which read no other node, for all scatters to share.
+     */
+    Node defineBeforeScatters(Supplier<Node> definition) {
+        BranchGraph currentBranch = branch;
+        int firstIndex = nodes.size();
+        branch = null;
+        isClosed = false;
+        try {
+            return definition.get();
+        } finally {
+            leadingNodes.addAll(nodes.subList(firstIndex, nodes.size()));
+            isClosed = true;
+            branch = currentBranch;
+        }
+    }
+
+    void setSharedNodes(GraphScatter<?, ?> scatter, List<Integer> nodeIndexes) {
+        scatter.node.parents.clear();
+        nodeIndexes.forEach(index -> scatter.node.parents.add(nodes.get(index)));
+    }
+
+    /** Adds what the branches have declared at submission, of which a worker defines only some. */
+    void restoreDeclarations(StageGraph submitted) {
+        counterNames.addAll(
+                submitted
+                        .getCounterNamesList()
+                        .subList(counterNames.size(), submitted.getCounterNamesCount()));
+        hasTsvColumns |= submitted.getHasTsvColumns();
+        hasHeaderDefinitions |= submitted.getHasHeaderDefinitions();
+    }
+
+    void checkOutsideBranch(String methodName) {
         checkOpen();
+        if (findBranch() != null) {
+            throw new IllegalArgumentException(methodName + " cannot be called in a branch");
+        }
+    }
+
+    void setBroadcastLimit(long limitBytes) {
+        checkOutsideBranch("setBroadcastLimit");
         if (limitBytes < 0) {
             throw new IllegalArgumentException("limitBytes=" + limitBytes + " is negative");
         }
@@ -211,33 +330,67 @@ final class Graph {
         return broadcastLimitBytes;
     }
 
+    boolean isOpen() {
+        return !isClosed || findBranch() != null;
+    }
+
     void checkOpen() {
-        if (isClosed) {
+        if (!isOpen()) {
             throw new IllegalStateException("Operators can be added only while Job.define runs");
         }
     }
 
-    /** Ends the definition and returns the nodes. */
-    List<Node> closeGraph() {
+    /** Ends the definition, except for that of branches. */
+    void closeGraph() {
         isClosed = true;
-        if (outputNames.size() == (allowsBadRecords() ? 1 : 0)) {
+    }
+
+    /** Call once all branches have been defined. */
+    void checkHasOutput() {
+        if (outputNames.size() + branchOutputsByName.size() == (allowsBadRecords() ? 1 : 0)) {
             throw new IllegalArgumentException(
                     "The job has no output; call writeText, writeTsv or another write method");
         }
-        return nodes;
     }
 
-    /** Returns the operators that lead to an output, in the order of their definition. */
-    List<OperatorFunctions> listOperatorFunctions() {
-        BitSet consumedIndexes = new BitSet();
-        List<OperatorFunctions> operators = new ArrayList<>();
-        for (Node node : nodes.reversed()) {
-            if (node.operation instanceof Operation.Write || consumedIndexes.get(node.nodeIndex)) {
-                node.parents.forEach(parent -> consumedIndexes.set(parent.nodeIndex));
-                operators.add(new OperatorFunctions(node.name, node.recordType, node.functions));
+    /** Returns the nodes outside branches in topological order. */
+    List<Node> listNodes() {
+        return Stream.concat(
+                        leadingNodes.stream(),
+                        nodes.subList(0, nodes.size() - leadingNodes.size()).stream())
+                .toList();
+    }
+
+    BitSet findUsedNodeIndexes() {
+        return findUsedIndexes(listNodes());
+    }
+
+    /** Returns the indexes of the nodes that lead to an output or to another graph. */
+    private static BitSet findUsedIndexes(List<Node> sortedNodes) {
+        BitSet usedIndexes = new BitSet();
+        for (Node node : sortedNodes.reversed()) {
+            if (node.operation.isTerminal() || usedIndexes.get(node.nodeIndex)) {
+                usedIndexes.set(node.nodeIndex);
+                node.parents.forEach(parent -> usedIndexes.set(parent.nodeIndex));
             }
         }
-        return operators.reversed();
+        return usedIndexes;
+    }
+
+    /** Returns the operators that are used, in the order of {@code sortedNodes}. */
+    static List<OperatorFunctions> listOperatorFunctions(List<Node> sortedNodes) {
+        BitSet usedIndexes = findUsedIndexes(sortedNodes);
+        return sortedNodes.stream()
+                .filter(node -> usedIndexes.get(node.nodeIndex))
+                .map(node -> new OperatorFunctions(node.name, node.recordType, node.functions))
+                .toList();
+    }
+
+    static void hashNodes(List<Node> hashedNodes, HashSink hash) {
+        for (Node node : hashedNodes) {
+            hash.putString(node.signature).putInt(node.parents.size());
+            node.parents.forEach(parent -> hash.putInt(parent.nodeIndex));
+        }
     }
 
     /** Returns the stages for reports. Those that read files are named after their glob too. */
@@ -276,10 +429,7 @@ final class Graph {
 
     String computeFingerprint() {
         HashStream128 hash = Hashing.xxh3_128().hashStream();
-        for (Node node : nodes) {
-            hash.putString(node.signature).putInt(node.parents.size());
-            node.parents.forEach(parent -> hash.putInt(parent.nodeIndex));
-        }
+        hashNodes(nodes, hash);
         // No bytes for a job that declares nothing.
         hash.putBytes(getSideOutputDeclarations().toByteArray());
         HashValue128 value = hash.get();

@@ -37,10 +37,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A dataset as a node of a {@link Graph}. */
 final class GraphDataset<T> implements Dataset<T> {
-    private static final int MAX_NAME_LENGTH = 200;
 
-    final Graph graph;
-    final Node node;
+    // Transient, so that the digest of a function that captures a dataset omits the graph.
+    final transient Graph graph;
+    final transient Node node;
     final Class<T> type;
 
     GraphDataset(Graph graph, Node node, Class<T> type) {
@@ -52,12 +52,10 @@ final class GraphDataset<T> implements Dataset<T> {
     @Override
     public Dataset<T> named(String name) {
         graph.checkOpen();
-        if (name.isBlank()
-                || name.length() > MAX_NAME_LENGTH
-                || name.chars().anyMatch(Character::isISOControl)) {
+        Graph.checkName(name);
+        if (node.branch != graph.findBranch()) {
             throw new IllegalArgumentException(
-                    "name=\"%s\" must have 1 to %d printable characters"
-                            .formatted(name, MAX_NAME_LENGTH));
+                    "A branch cannot rename the shared dataset \"%s\"".formatted(node.name));
         }
         node.name = name;
         node.isNamedByUser = true;
@@ -273,6 +271,10 @@ final class GraphDataset<T> implements Dataset<T> {
     @Override
     public void writeText(
             String outputName, Function<? super T, String> formatLine, OutputOptions options) {
+        if (graph.findBranch() != null) {
+            toBranchDirectory(outputName).writeText(formatLine, options);
+            return;
+        }
         addTextSink(
                         "writeText",
                         outputName,
@@ -284,6 +286,10 @@ final class GraphDataset<T> implements Dataset<T> {
 
     @Override
     public void writeTsv(String outputName, OutputOptions options, TsvOptions tsvOptions) {
+        if (graph.findBranch() != null) {
+            toBranchDirectory(outputName).writeTsv(options, tsvOptions);
+            return;
+        }
         LineFormat<T> format = LineFormat.createTsvFormat(type, tsvOptions);
         graph.addLineFormat(format);
         addTextSink("writeTsv", outputName, options.getFileSuffix(".tsv"), format, options)
@@ -292,6 +298,10 @@ final class GraphDataset<T> implements Dataset<T> {
 
     @Override
     public void writeParquet(String outputName) {
+        if (graph.findBranch() != null) {
+            toBranchDirectory(outputName).writeParquet();
+            return;
+        }
         ParquetFormat<T> format = new ParquetFormat<>(type);
         addSink(
                 "writeParquet",
@@ -303,7 +313,13 @@ final class GraphDataset<T> implements Dataset<T> {
 
     @Override
     public FileSink<T> toFile(String outputName) {
-        return GraphFileSink.createSingleFileSink(this, outputName);
+        return GraphFileSink.createSingleKeySink(this, outputName, FileOutput.Layout.SINGLE_FILE);
+    }
+
+    /** The parts of a branch are named files, because all branches write to one output. */
+    private FileSink<T> toBranchDirectory(String outputName) {
+        return GraphFileSink.createSingleKeySink(
+                this, outputName, FileOutput.Layout.SINGLE_DIRECTORY);
     }
 
     @Override

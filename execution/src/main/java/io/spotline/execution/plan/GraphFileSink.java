@@ -49,11 +49,12 @@ record GraphFileSink<S, T>(
         List<Object> functions)
         implements FileSink<T> {
 
-    static <T> FileSink<T> createSingleFileSink(GraphDataset<T> dataset, String outputName) {
+    static <T> FileSink<T> createSingleKeySink(
+            GraphDataset<T> dataset, String outputName, Layout layout) {
         return new GraphFileSink<>(
                 dataset,
                 outputName,
-                Layout.SINGLE_FILE,
+                layout,
                 _ -> FileOutput.SINGLE_KEY,
                 List.of(FileOutput.SINGLE_KEY),
                 null,
@@ -86,7 +87,7 @@ record GraphFileSink<S, T>(
 
     @Override
     public FileSink<T> withKeys(Collection<String> keys) {
-        if (layout == Layout.SINGLE_FILE) {
+        if (layout.hasSingleKey()) {
             throw new IllegalArgumentException(
                     "withKeys requires toFilePerKey or toDirectoryPerKey");
         }
@@ -202,9 +203,11 @@ record GraphFileSink<S, T>(
     /** {@code formatValues} are what the job has passed for {@code format}. */
     private void addOperators(String kind, OutputFormat<T> format, Object... formatValues) {
         FileLists.checkExtension(format.getExtension());
+        BranchGraph branch = dataset.graph.findBranch();
         FileOutput<T> output =
                 new FileOutput<>(
                         outputName,
+                        branch == null ? null : branch.name,
                         layout,
                         format,
                         requiredKeys,
@@ -254,7 +257,7 @@ record GraphFileSink<S, T>(
                         Operation.State.PER_PARTITION,
                         String.class,
                         (context, next) -> new FileAssembler(context, output, next));
-        if (layout == Layout.SINGLE_FILE) {
+        if (layout.hasSingleKey()) {
             fileList.node.configureStage = stage -> stage.setFixedTaskCount(1);
         }
         fileList.addTextSink(
@@ -296,7 +299,7 @@ record GraphFileSink<S, T>(
 
     /** Makes the records of each file adjacent, in their final order. */
     private Dataset<EncodedRecord> sortRecords(Dataset<EncodedRecord> records, boolean isSorted) {
-        if (layout == Layout.SINGLE_FILE) {
+        if (layout.hasSingleKey()) {
             return isSorted ? records.sortByLong(EncodedRecord::sortKey) : records;
         }
         return isSorted

@@ -26,9 +26,9 @@ import java.util.function.Function;
 /** A keyed dataset as a shuffle node, which is planned only if an operator reads it. */
 final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
     final GraphDataset<T> dataset;
-    final Node shuffle;
+    final transient Node shuffle;
     final KeyDefinition<K, T> key;
-    private final Graph graph;
+    private final transient Graph graph;
     private final boolean isBroadcast;
 
     GraphKeyedDataset(

@@ -1,5 +1,6 @@
 package io.spotline.execution.plan;
 
+import io.spotline.api.Branches;
 import io.spotline.api.Counter;
 import io.spotline.api.CsvOptions;
 import io.spotline.api.Dataset;
@@ -22,12 +23,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Adds sources to a {@link Graph}. */
 final class GraphPipeline implements Pipeline {
-    private final Graph graph;
+    // Transient, so that the digest of a function that captures the pipeline omits its state.
+    private final transient Graph graph;
     private final Map<String, String> arguments;
-    private final PinnedInputs pinnedInputs;
+    private final transient PinnedInputs pinnedInputs;
 
     GraphPipeline(Graph graph, Map<String, String> arguments, PinnedInputs pinnedInputs) {
         this.pinnedInputs = pinnedInputs;
@@ -168,6 +171,21 @@ final class GraphPipeline implements Pipeline {
     }
 
     @Override
+    public <T, B extends @Nullable Object> Branches<B> scatter(
+            List<T> items,
+            Function<? super T, String> getName,
+            Function<? super T, B> defineBranch) {
+        return graph.addScatter(items, getName, defineBranch);
+    }
+
+    private PinnedInputs getOpenInputs() {
+        if (!graph.isOpen()) {
+            throw new IllegalStateException("Files can be loaded only while Job.define runs");
+        }
+        return pinnedInputs;
+    }
+
+    @Override
     public List<String> loadText(String glob) {
         return load(glob, new TextFormat());
     }
@@ -200,17 +218,17 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T> List<T> load(String glob, InputFormat<T> format) {
-        return pinnedInputs.loadRecords(glob, graph.formatVersion.applyRules(format));
+        return getOpenInputs().loadRecords(glob, graph.formatVersion.applyRules(format));
     }
 
     @Override
     public byte[] loadBytes(String glob) {
-        return pinnedInputs.loadBytes(glob);
+        return getOpenInputs().loadBytes(glob);
     }
 
     @Override
     public Map<String, List<String>> loadHeaders(String glob, HeaderFormat<?> format) {
-        return pinnedInputs.loadHeaders(glob, format);
+        return getOpenInputs().loadHeaders(glob, format);
     }
 
     @Override

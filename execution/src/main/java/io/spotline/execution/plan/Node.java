@@ -23,6 +23,9 @@ final class Node {
     final List<Object> functions = new ArrayList<>();
     String name;
     boolean isNamedByUser;
+
+    // Null outside branches.
+    @Nullable BranchGraph branch;
     // For an aggregation whose last function creates the results, and is not called by the
     // combiner.
     @Nullable Combiner combiner;

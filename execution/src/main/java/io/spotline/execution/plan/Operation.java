@@ -8,8 +8,13 @@ import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.operator.OutputFactory;
 import io.spotline.execution.operator.PartitionedLookup;
 import io.spotline.execution.operator.StageReader;
+import io.spotline.protocol.message.Gather;
 import io.spotline.protocol.message.Source;
+import io.spotline.protocol.message.Stage;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a node does, as far as the planner must know. Parents are datasets unless stated. */
@@ -42,6 +47,26 @@ sealed interface Operation {
     record Index(IntFunction<OperatorFactory<?, ?>> createFactory) implements Operation {}
 
     record Union() implements Operation {}
+
+    /** In a branch, a dataset that a stage outside the branch stores. */
+    record Shared(Node origin) implements Operation {}
+
+    /** One dataset of each branch of a scatter. */
+    record Gathered(Supplier<Gather> getGather) implements Operation {}
+
+    /**
+     * Has its parents stored for readers in another graph. It is no dataset.
+     *
+     * @param createStages receives the indexes of the parents' stages and the next free index, and
+     *     returns the stages to add there
+     */
+    record Export(BiFunction<List<Integer>, Integer, List<Stage>> createStages)
+            implements Operation {}
+
+    /** Returns whether the node is planned even though no other node reads it. */
+    default boolean isTerminal() {
+        return this instanceof Write || this instanceof Export;
+    }
 
     record Repartition() implements Operation {}
 

@@ -3,6 +3,7 @@ package io.spotline.execution.plan;
 import io.spotline.api.Job;
 import io.spotline.execution.DefinitionMismatchException;
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.capture.BranchValues;
 import io.spotline.execution.capture.CapturedValues;
 import io.spotline.execution.capture.Readers;
 import io.spotline.execution.division.InputExtractor;
@@ -16,7 +17,10 @@ import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.source.PinnedInputs;
 import io.spotline.plan.ConditionalStages;
 import io.spotline.plan.Positions;
+import io.spotline.plan.TaskStages;
 import io.spotline.protocol.Releases;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.PartitionInfo;
@@ -32,11 +36,13 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** A job's stages with their code. User code runs with the job's context class loader. */
 public final class PlannedJob implements LoadedJob {
     private final List<PlannedStage> stages;
+    private final JobScatters scatters;
     private final StageGraph stageGraph;
     private final Class<?> jobClass;
     private final ClassLoader classLoader;
@@ -44,15 +50,18 @@ public final class PlannedJob implements LoadedJob {
     private final BroadcastCache broadcastCache = new BroadcastCache();
     private final boolean digestsOperators;
     private final Set<String> unverifiedOperatorNames;
+    private volatile boolean hasStartedTask;
 
     private PlannedJob(
             List<PlannedStage> stages,
+            JobScatters scatters,
             StageGraph stageGraph,
             Class<?> jobClass,
             Runnable releaseClasses,
             boolean digestsOperators,
             Set<String> unverifiedOperatorNames) {
         this.stages = stages;
+        this.scatters = scatters;
         this.stageGraph = stageGraph;
         this.jobClass = jobClass;
         classLoader = jobClass.getClassLoader();
@@ -78,28 +87,48 @@ public final class PlannedJob implements LoadedJob {
             } catch (NullPointerException exception) {
                 throw pinnedInputs.addNullCells(exception);
             }
-            List<PlannedStage> stages =
-                    Planner.planStages(
-                            graph.closeGraph(),
-                            findBroadcastLimit(graph, context),
-                            findPlanVersion(context));
+            graph.closeGraph();
             StageGraph.Builder stageGraph =
-                    StageGraph.newBuilder()
-                            .addAllStages(graph.nameSourceStages(stages))
-                            .setFingerprint(graph.computeFingerprint())
-                            .setPlanVersion(findPlanVersion(context))
-                            .setFormatVersion(graph.formatVersion.number)
-                            .setHasDefaultBroadcastLimit(graph.hasDefaultBroadcastLimit())
-                            .setHasTsvColumns(graph.hasTsvColumns)
-                            .setHasCommands(
-                                    stages.stream()
+                    StageGraph.newBuilder().setFingerprint(graph.computeFingerprint());
+            Function<List<Node>, List<PlannedStage>> planStages =
+                    nodes ->
+                            Planner.planStages(
+                                    nodes,
+                                    findBroadcastLimit(graph, context),
+                                    findPlanVersion(context));
+            JobScatters scatters =
+                    new JobScatters(
+                            graph,
+                            planStages,
+                            context instanceof DefinitionContext.Local
+                                            || graph.getScatters().isEmpty()
+                                    ? null
+                                    : new BranchValues(job.getClass()));
+            if (context instanceof DefinitionContext.Worker(JobStart start)) {
+                checkFingerprint(start.getDefinition(), stageGraph.getFingerprint());
+                scatters.restoreScatters(start.getGraph());
+                graph.restoreDeclarations(start.getGraph());
+            } else {
+                scatters.defineBranches(stageGraph);
+                graph.checkHasOutput();
+            }
+            List<PlannedStage> stages = planStages.apply(graph.listNodes());
+            stageGraph
+                    .addAllStages(graph.nameSourceStages(stages))
+                    .setPlanVersion(findPlanVersion(context))
+                    .setFormatVersion(graph.formatVersion.number)
+                    .setHasDefaultBroadcastLimit(graph.hasDefaultBroadcastLimit())
+                    .setHasTsvColumns(graph.hasTsvColumns)
+                    .setHasCommands(
+                            stageGraph.getHasCommands()
+                                    || stages.stream()
                                             .anyMatch(
                                                     stage ->
                                                             !stage.content()
                                                                     .commandArguments
                                                                     .isEmpty()))
-                            .mergeFrom(graph.getSideOutputDeclarations())
-                            .addAllPinnedInputs(pinnedInputs.closeInputs());
+                    .mergeFrom(graph.getSideOutputDeclarations())
+                    .addAllPinnedInputs(pinnedInputs.closeInputs());
             boolean digestsOperators = false;
             Set<String> unverifiedOperatorNames = Set.of();
             switch (context) {
@@ -107,17 +136,17 @@ public final class PlannedJob implements LoadedJob {
                 case DefinitionContext.Client _ -> {
                     stageGraph.setCapturedState(
                             CapturedValues.digestState(
-                                    job.getClass(), graph.listOperatorFunctions()));
+                                    job.getClass(),
+                                    Graph.listOperatorFunctions(graph.listNodes())));
                     // Last, because this initializes classes that a worker does not.
                     identifier.identifyStages(job.getClass(), stages, stageGraph);
                 }
                 case DefinitionContext.Worker(JobStart start) -> {
                     try {
-                        checkFingerprint(start.getDefinition(), stageGraph.getFingerprint());
                         unverifiedOperatorNames =
                                 CapturedValues.checkState(
                                         job.getClass(),
-                                        graph.listOperatorFunctions(),
+                                        Graph.listOperatorFunctions(graph.listNodes()),
                                         start.getGraph().getCapturedState());
                     } catch (IllegalArgumentException difference) {
                         throw new DefinitionMismatchException(difference);
@@ -132,6 +161,7 @@ public final class PlannedJob implements LoadedJob {
             }
             return new PlannedJob(
                     stages,
+                    scatters,
                     stageGraph.build(),
                     job.getClass(),
                     releaseClasses,
@@ -159,14 +189,15 @@ public final class PlannedJob implements LoadedJob {
 
     private static void checkFingerprint(JobDefinition definition, String fingerprint) {
         if (!fingerprint.equals(definition.getFingerprint())) {
-            throw new IllegalArgumentException(
-                    ("%s defines a graph with fingerprint=%s on a worker, but %s at submission;"
-                                    + " the graph must depend only on the job's arguments and on"
-                                    + " the files of Pipeline.load")
-                            .formatted(
-                                    definition.getClassName(),
-                                    fingerprint,
-                                    definition.getFingerprint()));
+            throw new DefinitionMismatchException(
+                    new IllegalArgumentException(
+                            ("%s defines a graph with fingerprint=%s on a worker, but %s at submission;"
+                                            + " the graph must depend only on the job's arguments and on"
+                                            + " the files of Pipeline.load")
+                                    .formatted(
+                                            definition.getClassName(),
+                                            fingerprint,
+                                            definition.getFingerprint())));
         }
     }
 
@@ -178,10 +209,12 @@ public final class PlannedJob implements LoadedJob {
     @Override
     public PartitionInfo runTask(TaskSpec task, TaskEnvironment environment)
             throws TaskFailedException {
-        PlannedStage stage = stages.get(task.getKey().getStageIndex());
+        PlannedStage stage = findStage(task);
+        boolean isVerified = !task.hasBranch() || findBranch(task).isVerified();
         OperatorDigests digests = digestsOperators ? new OperatorDigests(stage.stage()) : null;
         PartitionInfo result =
                 runInContext(
+                                stage,
                                 task,
                                 environment,
                                 context ->
@@ -191,13 +224,42 @@ public final class PlannedJob implements LoadedJob {
                                                         ? UnaryOperator.identity()
                                                         : digests::interceptOutput))
                         .endTask();
-        return markUnverifiedOperator(digests == null ? result : digests.addDigests(result), stage);
+        return markUnverifiedOperator(
+                digests == null ? result : digests.addDigests(result), stage, isVerified);
     }
 
-    private PartitionInfo markUnverifiedOperator(PartitionInfo result, PlannedStage stage) {
+    private PlannedStage findStage(TaskSpec task) throws TaskFailedException {
+        return task.hasBranch()
+                ? findBranch(task).plan().stages().get(task.getBranch().getShapeStageIndex())
+                : stages.get(task.getKey().getStageIndex());
+    }
+
+    private JobScatters.DefinedBranch findBranch(TaskSpec task) throws TaskFailedException {
+        ClassLoader previousLoader = replaceContextClassLoader(classLoader);
+        try {
+            return scatters.getBranch(
+                    task.getBranch(), hasStartedTask, broadcastCache::releaseTablesOf);
+        } catch (RuntimeException | LinkageError cause) {
+            String problem =
+                    cause instanceof IllegalArgumentException
+                            ? String.valueOf(cause.getMessage())
+                            : cause.toString();
+            // As for the rest of the definition, only other workers show whether this one is at
+            // fault.
+            throw new TaskFailedException(
+                    FailureKind.FAILURE_KIND_TASK,
+                    Failure.newBuilder().setMessage(problem).build(),
+                    cause);
+        } finally {
+            replaceContextClassLoader(previousLoader);
+        }
+    }
+
+    private PartitionInfo markUnverifiedOperator(
+            PartitionInfo result, PlannedStage stage, boolean isVerified) {
         List<String> names = stage.stage().getOperatorNamesList();
         for (int index = 0; index < names.size(); index++) {
-            if (unverifiedOperatorNames.contains(names.get(index))) {
+            if (!isVerified || unverifiedOperatorNames.contains(names.get(index))) {
                 return result.toBuilder().setUnverifiedOperatorIndex(index).build();
             }
         }
@@ -207,7 +269,7 @@ public final class PlannedJob implements LoadedJob {
     @Override
     public long countPositions(TaskSpec task, TaskEnvironment environment)
             throws TaskFailedException {
-        PlannedStage stage = stages.get(task.getKey().getStageIndex());
+        PlannedStage stage = findStage(task);
         DivisionPlan division = Objects.requireNonNull(stage.division());
         TaskSpec emptyTask =
                 task.toBuilder()
@@ -215,6 +277,7 @@ public final class PlannedJob implements LoadedJob {
                         .build();
         TaskContext context =
                 runInContext(
+                        stage,
                         emptyTask,
                         environment,
                         counting -> stage.countPositions(counting, division));
@@ -229,13 +292,14 @@ public final class PlannedJob implements LoadedJob {
             List<PositionRange> ranges,
             List<Path> files)
             throws TaskFailedException {
-        PlannedStage stage = stages.get(task.getKey().getStageIndex());
+        PlannedStage stage = findStage(task);
         if (!stage.reader().code().allowsExtracts(task)) {
             return List.of();
         }
         List<EntryLayout> layouts = Objects.requireNonNull(stage.division()).keyLayouts();
         List<PartitionInfo> extracts = new ArrayList<>();
         runInContext(
+                        stage,
                         task,
                         environment,
                         context -> {
@@ -262,10 +326,14 @@ public final class PlannedJob implements LoadedJob {
 
     /** Returns the context in which {@code action} has run, for the caller to end. */
     private TaskContext runInContext(
-            TaskSpec task, TaskEnvironment environment, Consumer<TaskContext> action) {
+            PlannedStage stage,
+            TaskSpec task,
+            TaskEnvironment environment,
+            Consumer<TaskContext> action) {
+        hasStartedTask = true;
         TaskContext context =
                 new TaskContext(
-                        stages.get(task.getKey().getStageIndex()).stage(),
+                        TaskStages.bindInputs(stage.stage(), task),
                         stageGraph.getPlanVersion(),
                         task,
                         environment,
@@ -277,7 +345,7 @@ public final class PlannedJob implements LoadedJob {
         try {
             context.runWithSideOutput(
                     stageGraph,
-                    () -> digestFunctionReads(task.getKey().getStageIndex()),
+                    () -> digestFunctionReads(TaskStages.getPlanIndex(task)),
                     () -> action.accept(context));
         } finally {
             replaceContextClassLoader(previousLoader);

@@ -37,6 +37,29 @@ record PlannedStage(
         @Nullable DivisionPlan division,
         StageContent content) {
 
+    /** Returns a stage that no task runs. */
+    static PlannedStage createPlaceholder(Stage stage) {
+        StageReader<?> reader =
+                (_, _) -> {
+                    throw new IllegalStateException(stage.getName() + " has no tasks");
+                };
+        OutputFactory<?> output =
+                _ -> {
+                    throw new IllegalStateException(stage.getName() + " has no tasks");
+                };
+        return new PlannedStage(
+                stage,
+                new Step<>(stage.getName(), 0, reader),
+                List.of(),
+                new Step<>(stage.getName(), 0, output),
+                null,
+                new StageContent());
+    }
+
+    PlannedStage withStage(Stage newStage) {
+        return new PlannedStage(newStage, reader, operators, output, division, content);
+    }
+
     record Step<F>(String name, int sideInputIndex, F code) {
         OperatorContext createContext(
                 TaskContext task, @Nullable PositionGate gate, boolean isBehindCut) {

@@ -94,7 +94,7 @@ final class Planner {
     }
 
     private boolean leadsToOutput(Node node) {
-        return node.operation instanceof Operation.Write || !getPlan(node).consumers.isEmpty();
+        return node.operation.isTerminal() || !getPlan(node).consumers.isEmpty();
     }
 
     private void planNode(Node node) {
@@ -113,6 +113,15 @@ final class Planner {
                     case Operation.Join join -> planJoin(node, join);
                     case Operation.Aggregate aggregate -> planAggregate(node, aggregate);
                     case Operation.Values _ -> null;
+                    case Operation.Gathered gathered -> planGathered(node, gathered);
+                    case Operation.Shared shared -> {
+                        planShared(node, shared);
+                        yield null;
+                    }
+                    case Operation.Export export -> {
+                        planExport(node, export);
+                        yield null;
+                    }
                     case Operation.Shuffle shuffle -> {
                         if (!isFilteredByJoin(node) && !keyReuse.isOmitted(node)) {
                             planShuffle(node, shuffle.key());
@@ -137,6 +146,24 @@ final class Planner {
         StageBuilder stage = new StageBuilder(node, read.reader());
         stage.stage.setSource(read.source());
         return stage;
+    }
+
+    private static StageBuilder planGathered(Node node, Operation.Gathered gathered) {
+        StageBuilder stage =
+                new StageBuilder(node, StageReaders.createRecordReader(node.recordType));
+        stage.stage.setGather(gathered.getGather().get());
+        return stage;
+    }
+
+    private void planShared(Node node, Operation.Shared shared) {
+        getPlan(node).stageIndex = addStage(BranchPlan.createSharedStage(shared.origin()));
+    }
+
+    private void planExport(Node node, Operation.Export export) {
+        List<Integer> stageIndexes = node.parents.stream().map(this::materializeNode).toList();
+        export.createStages()
+                .apply(stageIndexes, stages.size())
+                .forEach(stage -> addStage(PlannedStage.createPlaceholder(stage)));
     }
 
     private StageBuilder planNarrow(Node node, Operation.Narrow narrow) {

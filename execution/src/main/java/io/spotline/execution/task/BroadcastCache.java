@@ -64,6 +64,12 @@ public final class BroadcastCache {
                 .forEach(this::releaseTable);
     }
 
+    public void releaseTablesOf(Object definition) {
+        slots.keySet().stream()
+                .filter(key -> key.definition().equals(definition))
+                .forEach(this::releaseTable);
+    }
+
     public void releaseAllTables() {
         slots.keySet().forEach(this::releaseTable);
     }

@@ -251,7 +251,7 @@ class PinnedInputsTest {
                 .isEqualTo(PinnedInputs.MAX_BYTES);
         assertRefusal(
                 pipeline -> List.of(pipeline.loadText(large), pipeline.loadText(small)),
-                "small.txt, define loads 1048577 bytes, which exceeds the limit of 1048576");
+                "small.txt, define loads 16777217 bytes, which exceeds the limit of 16777216");
     }
 
     @Test

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PinnedInputs {
     /** The limit on the files' stored bytes, which the leader sends to every worker. */
-    public static final int MAX_BYTES = 1 << 20;
+    public static final int MAX_BYTES = 16 << 20;
 
     private static final int MAX_NAMED_ROW_COUNT = 3;
 
@@ -55,7 +55,7 @@ public final class PinnedInputs {
     private final Map<String, List<?>> loadedRecordsByGlob =
             Collections.synchronizedMap(new LinkedHashMap<>());
     private long byteCount;
-    private volatile boolean isClosed;
+
     private final PlainDirectories plainDirectories = new PlainDirectories();
 
     public PinnedInputs(ObjectStore store) {
@@ -169,7 +169,7 @@ public final class PinnedInputs {
 
     /** Ends the definition and returns the inputs. */
     public List<PinnedInput> closeInputs() {
-        isClosed = true;
+
         if (store != null) {
             try {
                 plainDirectories.checkReusedDirectories(store);
@@ -215,9 +215,7 @@ public final class PinnedInputs {
     }
 
     private synchronized List<PinnedFile> getFiles(Key key, Loader loader) {
-        if (isClosed) {
-            throw new IllegalStateException("Files can be loaded only while Job.define runs");
-        }
+
         return inputsByKey.computeIfAbsent(key, _ -> pinInput(key, loader)).getFilesList();
     }
 

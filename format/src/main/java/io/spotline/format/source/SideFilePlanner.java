@@ -1,10 +1,12 @@
 package io.spotline.format.source;
 
+import io.spotline.plan.BranchPlans;
 import io.spotline.plan.SideFileStages;
+import io.spotline.plan.StageLookup;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.Stage;
-import io.spotline.protocol.message.StageGraphOrBuilder;
+import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.storage.directory.LocalInputs;
 import io.spotline.storage.input.DirectoryTrees;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Pins the side files of a submission. */
 public final class SideFilePlanner {
@@ -48,20 +51,22 @@ public final class SideFilePlanner {
      * Throws {@link IllegalArgumentException} unless the pinned side files of each command can be
      * in one working directory.
      */
-    public static void checkPaths(StageGraphOrBuilder graph) {
-        graph.getStagesList().stream()
+    public static void checkPaths(StageGraph graph) {
+        StageLookup stages = StageLookup.createForGraph(graph);
+        IntStream.range(0, new BranchPlans(graph).getStageCount())
+                .mapToObj(stages::getStage)
                 .map(Stage::getInputsList)
                 .flatMap(List::stream)
                 .filter(StageInput::getIsSideFiles)
                 .map(StageInput::getStageIndex)
                 .distinct()
-                .forEach(stageIndex -> checkPaths(graph, stageIndex));
+                .forEach(stageIndex -> checkPaths(stages, stageIndex));
     }
 
-    private static void checkPaths(StageGraphOrBuilder graph, int inputStageIndex) {
+    private static void checkPaths(StageLookup stages, int inputStageIndex) {
         Set<String> paths = new HashSet<>();
-        for (int stageIndex : SideFileStages.listSources(graph, inputStageIndex)) {
-            SideFileSet set = new SideFileSet(graph.getStages(stageIndex).getSource());
+        for (int stageIndex : SideFileStages.listSources(stages, inputStageIndex)) {
+            SideFileSet set = new SideFileSet(stages.getStage(stageIndex).getSource());
             for (int fileIndex = 0; fileIndex < set.getFileCount(); fileIndex++) {
                 String path = set.getPath(fileIndex);
                 if (!StorageUris.isContainedPath(path) || !paths.add(path)) {

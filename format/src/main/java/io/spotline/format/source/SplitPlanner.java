@@ -22,6 +22,7 @@ public final class SplitPlanner {
     private static final long OPEN_COST_BYTES = 256 << 10;
     private static final int MAX_CONCURRENT_READ_COUNT = 32;
     private static final int MIN_RANGE_TASK_COUNT = 1024;
+    private static final int MIN_BRANCH_RANGE_TASK_COUNT = 8;
 
     /** Reads the start of an object. Called from several threads, and only for large objects. */
     @FunctionalInterface
@@ -43,7 +44,7 @@ public final class SplitPlanner {
     public static List<SourceTask> planTasks(
             Source source, List<InputSplit> objects, PrefixReader prefixReader) throws IOException {
         if (source.getGlob().isEmpty()) {
-            return planRangeTasks(source.getRangeCount());
+            return planRangeTasks(source.getRangeCount(), source.getIsInBranch());
         }
         if (source.hasSideFiles()) {
             return List.of(SideFilePlanner.planTask(objects));
@@ -52,7 +53,7 @@ public final class SplitPlanner {
         for (InputSplit object : objects) {
             totalCost += estimateBytes(object) + OPEN_COST_BYTES;
         }
-        int taskCount = PartitionCounts.chooseTaskCount(totalCost);
+        int taskCount = PartitionCounts.chooseTaskCount(totalCost, source.getIsInBranch());
         long splitBytes = source.getSplittable() ? totalCost / taskCount + 1 : Long.MAX_VALUE;
         List<InputSplit> markedObjects = markIndexFiles(objects);
         List<SizedSplit> splits = new ArrayList<>();
@@ -97,11 +98,13 @@ public final class SplitPlanner {
                 .map(ObjectSplit::extendToWholeObject);
     }
 
-    private static List<SourceTask> planRangeTasks(long rangeCount) {
+    private static List<SourceTask> planRangeTasks(long rangeCount, boolean isInBranch) {
         // A number often seeds much more data, so even a short range is spread widely.
         long rangeBytes = Math.min(rangeCount, Long.MAX_VALUE / Long.BYTES) * Long.BYTES;
         int maxTaskCount =
-                Math.max(MIN_RANGE_TASK_COUNT, PartitionCounts.chooseTaskCount(rangeBytes));
+                Math.max(
+                        isInBranch ? MIN_BRANCH_RANGE_TASK_COUNT : MIN_RANGE_TASK_COUNT,
+                        PartitionCounts.chooseTaskCount(rangeBytes, isInBranch));
         int taskCount = Math.clamp(rangeCount, 1, maxTaskCount);
         return Collections.nCopies(
                 taskCount,

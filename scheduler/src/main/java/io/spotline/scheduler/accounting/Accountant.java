@@ -229,7 +229,7 @@ public final class Accountant {
         double unconfirmedSeconds = summary.getComputeSeconds() - confirmedSeconds;
         summary.setComputeSeconds(confirmedSeconds);
         // The per-stage counts that no other record holds.
-        for (StageRun stage : job.stages) {
+        for (StageRun stage : job.stages.getPlanStages()) {
             if (stage.counters.rebuiltCount + stage.counters.restoredCount > 0
                     || stage.counters.storeWaitFraction > 0
                     || stage.copies.stripeCount > 0) {
@@ -263,7 +263,7 @@ public final class Accountant {
         if (job.diskSchedule.order != DiskSchedule.Order.CONCURRENT) {
             shortage.setStageOrder(job.diskSchedule.order.name());
         }
-        for (StageRun stage : job.stages) {
+        for (StageRun stage : job.stages.listActiveStages()) {
             if (stage.progress.exceededWorkerCount > 0) {
                 shortage.addOversizedStagesBuilder()
                         .setStageIndex(stage.index)

@@ -76,7 +76,7 @@ public final class Forecaster {
             double minIntervalSeconds =
                     Math.max(
                             MIN_INTERVAL_SECONDS,
-                            MIN_INTERVAL_SECONDS_PER_STAGE * job.stages.size());
+                            MIN_INTERVAL_SECONDS_PER_STAGE * job.stages.getPlanStages().size());
             job.nextForecastSeconds =
                     elapsedSeconds
                             + Math.max(minIntervalSeconds, INTERVAL_FRACTION * elapsedSeconds);
@@ -88,15 +88,25 @@ public final class Forecaster {
     private void updateForecast(JobRun job, double elapsedSeconds) {
         JobReport reference =
                 referencesByStageNames.get(
-                        job.stages.stream().map(stage -> stage.plan.getName()).toList());
+                        job.stages.getPlanStages().stream()
+                                .map(stage -> stage.plan.getName())
+                                .toList());
         // Revoked workers are replaced, and an autoscaled fleet grows again after the input.
         double workerCount = fleet.getWorkerCount();
         double fullWorkerCount = Math.max(workerCount, FailureFreeTime.findPeakWorkerCount(job));
         double slotsPerWorker = Math.max(1, fleet.getSlotCount() / Math.max(1, workerCount));
         RemainingTime remaining;
-        if (reference != null) {
+        if (job.branches.getPendingCount() + job.branches.getRunningBranches().size() > 0) {
+            if (job.branches.getEndedBranches().isEmpty()
+                    && !isExceeded(
+                            elapsedSeconds, job.submission.getOptions().getDeadlineSeconds(), "")) {
+                return;
+            }
+            reference = null;
+            remaining = RemainingTime.extrapolateBranches(job, elapsedSeconds);
+        } else if (reference != null) {
             remaining = RemainingTime.scaleReference(job, reference, outbox.getNowMicros());
-        } else if (job.stages.stream().anyMatch(stage -> stage.results.count > 0)) {
+        } else if (job.stages.getPlanStages().stream().anyMatch(stage -> stage.results.count > 0)) {
             int slotCount = (int) Math.max(1, fullWorkerCount * slotsPerWorker);
             // Each byte is fetched and copied, at the speed of one core's network work per worker.
             double networkSecondsPerByte =

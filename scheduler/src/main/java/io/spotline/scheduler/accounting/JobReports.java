@@ -29,6 +29,9 @@ public final class JobReports {
                             Identifiers.formatId(job.submission.getResumption().getSourceJobId()))
                     .setReusedComputeSeconds(job.reuse.computeMicros / 1e6);
         }
+        if (!job.branches.getScatters().isEmpty()) {
+            job.counters.setBranchCounts(BranchReports.countBranches(job));
+        }
         String state = job.stallReason.isEmpty() ? JobStates.RUNNING : JobStates.STALLED;
         JobDefinition definition = job.submission.getDefinition();
         return job.counters
@@ -59,10 +62,16 @@ public final class JobReports {
                 .getGraph()
                 .getCounterNamesList()
                 .forEach(name -> report.putCounters(name, 0));
-        for (StageRun stage : job.stages) {
-            StageReport.Builder stageReport = createStageReport(stage, nowMicros);
-            stage.results.sideOutput.addToReports(stageReport, report);
-            report.addStages(stageReport);
+        job.stages
+                .getPlanStages()
+                .forEach(stage -> report.addStages(createStageReport(stage, nowMicros)));
+        BranchReports.addBranches(job, report, stage -> createStageReport(stage, nowMicros));
+        for (StageReport stage : report.getStagesList()) {
+            stage.getCountersMap()
+                    .forEach(
+                            (name, value) ->
+                                    report.putCounters(
+                                            name, report.getCountersOrDefault(name, 0) + value));
         }
         return report;
     }
@@ -110,12 +119,13 @@ public final class JobReports {
                         .setCheckpointState(formatConstant(checkpointState));
         for (int index = 0; index < stage.plan.getInputsCount(); index++) {
             StageInput input = stage.plan.getInputs(index);
-            if (stage.inputEdges.readsInput(index)) {
+            if (stage.plan.getIsTemplate() || stage.inputEdges.readsInput(index)) {
                 report.addInputsBuilder()
                         .setStageIndex(input.getStageIndex())
                         .setKind(formatConstant(input.getKind()));
             }
         }
+        stage.results.sideOutput.addToReport(report);
         long recordCount = 0;
         long[] taskMicros = new long[stage.layout.getTaskCount()];
         long[] taskBytes = new long[taskMicros.length];

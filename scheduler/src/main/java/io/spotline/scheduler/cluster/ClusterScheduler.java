@@ -507,6 +507,9 @@ public final class ClusterScheduler implements Scheduler {
             if (!hasEnoughWorkers || !job.stallReason.isEmpty()) {
                 updateStall(job);
             }
+            if (hasEnoughWorkers && !job.isEnding) {
+                components.admitter.admitBranches(job);
+            }
             if (!PartRebuilder.isRebuilding(job)) {
                 components.progress.proposeRecords(job, components.divisions::promoteRuns);
             }

@@ -6,6 +6,7 @@ import io.spotline.scheduler.accounting.Forecaster;
 import io.spotline.scheduler.disk.DiskArbiter;
 import io.spotline.scheduler.disk.DiskReclaimer;
 import io.spotline.scheduler.dispatch.AttemptClassifier;
+import io.spotline.scheduler.dispatch.BranchAdmitter;
 import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.dispatch.HangBreaker;
 import io.spotline.scheduler.dispatch.LeaseManager;
@@ -99,6 +100,7 @@ final class SchedulerComponents {
     final HangBreaker hangBreaker;
     final Divisions divisions;
     final PartRebuilder partRebuilder;
+    final BranchAdmitter admitter;
     final GapDispatcher gapDispatcher;
     final AttemptSplitter splitter;
     final WorkerEvents workerEvents;
@@ -149,6 +151,7 @@ final class SchedulerComponents {
                         progress,
                         outbox);
         partRebuilder = new PartRebuilder(lineage, catalog);
+        admitter = new BranchAdmitter(fleet, lineage);
         divisions = new Divisions(lineage, attempts, catalog, outbox);
         reuser =
                 new StageReuser(

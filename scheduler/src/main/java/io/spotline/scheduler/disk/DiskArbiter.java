@@ -75,7 +75,7 @@ public final class DiskArbiter {
             } else if (job.awaitedJob != null) {
                 // Transfers that were in flight at the suspension can end after it.
                 clearFullDisk(job);
-                evictStages(job.stages);
+                evictStages(job.stages.stream().toList());
             }
         }
         // Under routine revocations some worker is always expected.
@@ -172,7 +172,7 @@ public final class DiskArbiter {
         job.resumptionMicros = outbox.getNowMicros() + (DEADLOCK_TIMEOUT_MICROS << doublingCount);
         outbox.logMessage(
                 job.id, "the disks cannot hold the data of all jobs; evicting this one's");
-        evictStages(job.stages);
+        evictStages(job.stages.stream().toList());
     }
 
     /** Continues with the stage order of an earlier leader. */

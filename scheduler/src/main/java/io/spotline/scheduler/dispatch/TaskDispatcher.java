@@ -153,6 +153,7 @@ public final class TaskDispatcher {
                     // keeps the queues full.
                     boolean allowsQueueing =
                             isContended
+                                    || job.branches.getPendingCount() > 0
                                     || runnableCount > fleet.getSlotCount() / 2
                                     || current.isCompleted();
                     WorkerState worker =

@@ -150,7 +150,9 @@ public final class FailureFreeTime {
     private static double sumTailSeconds(
             JobRun job, double slotCount, double speedFactor, long nowMicros) {
         List<StageRun> stages =
-                job.stages.stream().filter(stage -> stage.results.count > 0).toList();
+                job.stages.getPlanStages().stream()
+                        .filter(stage -> stage.results.count > 0)
+                        .toList();
         double[] attributedSeconds = StageTimes.attributeSeconds(job, stages, nowMicros);
         double sumSeconds = 0;
         for (int index = 0; index < stages.size(); index++) {

@@ -5,6 +5,7 @@ import io.spotline.protocol.message.StageReport;
 import io.spotline.scheduler.model.Attempt;
 import io.spotline.scheduler.model.Division;
 import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.ScatterRun;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.Task;
 import java.util.Arrays;
@@ -50,7 +51,7 @@ public record RemainingTime(double inputSeconds, double otherSeconds) {
         double otherSeconds = 0;
         double sourceBytes = 0;
         double referenceSourceBytes = 0;
-        for (StageRun stage : job.stages) {
+        for (StageRun stage : job.stages.getPlanStages()) {
             StageReport past = reference.getStages(stage.index);
             double taskMicros = past.getComputeSeconds() * 1e6 / Math.max(1, past.getTaskCount());
             double seconds =
@@ -79,7 +80,9 @@ public record RemainingTime(double inputSeconds, double otherSeconds) {
     public static RemainingTime extrapolateProgress(
             JobRun job, int slotCount, double networkSecondsPerByte, long nowMicros) {
         List<StageRun> stages =
-                job.stages.stream().filter(stage -> stage.results.count > 0).toList();
+                job.stages.getPlanStages().stream()
+                        .filter(stage -> stage.results.count > 0)
+                        .toList();
         double[] stageSeconds = StageTimes.attributeSeconds(job, stages, nowMicros);
         double inputSeconds = 0;
         double otherSeconds = 0;
@@ -118,6 +121,22 @@ public record RemainingTime(double inputSeconds, double otherSeconds) {
         }
         otherSeconds += classes.estimateUnstartedSeconds(networkSecondsPerByte);
         return new RemainingTime(inputSeconds, otherSeconds);
+    }
+
+    /**
+     * Assumes that the other branches cost as much per byte as the completed ones, and that the job
+     * keeps its pace. The stages after the branches are not included.
+     */
+    public static RemainingTime extrapolateBranches(JobRun job, double elapsedSeconds) {
+        double totalMicros =
+                job.stages.getPlanStages().stream()
+                                .mapToDouble(stage -> (double) stage.results.computeMicros)
+                                .sum()
+                        + job.branches.getScatters().stream()
+                                .mapToDouble(ScatterRun::estimateComputeMicros)
+                                .sum();
+        return new RemainingTime(
+                0, elapsedSeconds * Math.max(0, totalMicros / Math.max(1, job.usefulMicros) - 1));
     }
 
     /** Uses {@code defaultTaskMicros} for running tasks until one has finished. */

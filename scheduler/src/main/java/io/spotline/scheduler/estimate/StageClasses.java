@@ -52,13 +52,13 @@ final class StageClasses {
 
     StageClasses(JobRun job) {
         this.job = job;
-        classesByStage = new StageClass[job.stages.size()];
-        outputBytes = new double[job.stages.size()];
+        classesByStage = new StageClass[job.stages.getPlanStages().size()];
+        outputBytes = new double[job.stages.getPlanStages().size()];
         double[] inputBytes = new double[outputBytes.length];
         double maxBytes = 0;
         double combinerInputBytes = 0;
         double combinerOutputBytes = 0;
-        for (StageRun stage : job.stages) {
+        for (StageRun stage : job.stages.getPlanStages()) {
             if (stage.results.count > 0) {
                 outputBytes[stage.index] =
                         stage.results.rawBytes / stage.results.getFinishedFraction();
@@ -72,16 +72,18 @@ final class StageClasses {
             }
         }
         storedFraction =
-                job.stages.stream().mapToDouble(stage -> (double) stage.results.storedBytes).sum()
+                job.stages.getPlanStages().stream()
+                                .mapToDouble(stage -> (double) stage.results.storedBytes)
+                                .sum()
                         / (1
-                                + job.stages.stream()
+                                + job.stages.getPlanStages().stream()
                                         .mapToDouble(stage -> (double) stage.results.rawBytes)
                                         .sum());
         // Combiners are assumed to leave little, unless this job's have kept much of a large input.
         boolean keepsCombinedSize =
                 combinerOutputBytes > SMALL_FRACTION * maxBytes
                         && combinerOutputBytes > 4 * SMALL_FRACTION * combinerInputBytes;
-        for (StageRun stage : job.stages) {
+        for (StageRun stage : job.stages.getPlanStages()) {
             if (stage.results.count == 0 && !stage.isUnused()) {
                 inputBytes[stage.index] = findInputBytes(stage, outputBytes);
                 outputBytes[stage.index] =
@@ -140,7 +142,7 @@ final class StageClasses {
      */
     double estimateUnstartedSeconds(double networkSecondsPerByte) {
         double seconds = 0;
-        for (StageRun stage : job.stages) {
+        for (StageRun stage : job.stages.getPlanStages()) {
             if (stage.results.count == 0 && !stage.isUnused()) {
                 StageClass stageClass = classesByStage[stage.index];
                 double priorSeconds =

@@ -188,6 +188,7 @@ public final class FailureHandler {
                     task.stage.job,
                     failure.toBuilder()
                             .setStageName(task.stage.plan.getName())
+                            .setBranchName(task.stage.getBranchName())
                             .setAttemptCount(faults.size())
                             .build());
         }

@@ -179,14 +179,15 @@ public final class FailureRule {
      * stage} reads. No eviction frees them before {@code stage} is complete.
      */
     private static double sumWaitingBytes(StageRun stage) {
-        List<StageRun> stages = stage.job.stages;
+        List<StageRun> stages = stage.job.stages.listInPlanOrder();
+        int position = stages.indexOf(stage);
         Set<StageRun> descendants = new HashSet<>(Set.of(stage));
-        for (StageRun later : stages.subList(stage.index, stages.size())) {
+        for (StageRun later : stages.subList(position, stages.size())) {
             if (!later.isUnused() && !Collections.disjoint(descendants, later.inputs)) {
                 descendants.add(later);
             }
         }
-        return stages.subList(0, stage.index).stream()
+        return stages.subList(0, position).stream()
                 .filter(
                         earlier ->
                                 !earlier.consumers.contains(stage)

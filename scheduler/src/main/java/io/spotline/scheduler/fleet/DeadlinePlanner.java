@@ -164,7 +164,7 @@ final class DeadlinePlanner {
         // The extrapolation also averages over the sources' CPU time, which it takes at full speed.
         double sourceSeconds =
                 1
-                        + job.stages.stream()
+                        + job.stages.getPlanStages().stream()
                                 .filter(stage -> stage.sourceBytes > 0)
                                 .mapToDouble(
                                         stage ->

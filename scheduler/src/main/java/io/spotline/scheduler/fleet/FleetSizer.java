@@ -179,7 +179,7 @@ public final class FleetSizer {
             long widestTaskCount = 0;
             long readingTaskCount = 0;
             long computingTaskCount = 0;
-            for (StageRun stage : job.stages) {
+            for (StageRun stage : job.stages.listActiveStages()) {
                 long taskSlotCount = countTaskSlots(stage);
                 widestTaskCount =
                         Math.max(widestTaskCount, taskSlotCount * stage.partitions.size());

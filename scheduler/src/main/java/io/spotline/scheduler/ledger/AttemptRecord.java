@@ -40,6 +40,7 @@ final class AttemptRecord {
     private final long attemptId;
     private final long submissionMicros;
     private final int stageIndex;
+    private final String branchName;
 
     // 0 until they happen.
     private long fetchEndMicros;
@@ -54,7 +55,8 @@ final class AttemptRecord {
         attemptId = attempt.id;
         jobId = attempt.task.stage.job.id;
         submissionMicros = attempt.task.stage.job.submittedMicros;
-        stageIndex = attempt.task.stage.index;
+        stageIndex = attempt.task.stage.planIndex;
+        branchName = attempt.task.stage.getBranchName();
         partitionIndex = attempt.task.index;
         leaseMicros = nowMicros;
         changeMicros = nowMicros;
@@ -86,6 +88,7 @@ final class AttemptRecord {
         return AttemptReport.newBuilder()
                 .setAttemptId(Identifiers.formatId(attemptId))
                 .setStageIndex(stageIndex)
+                .setBranchName(branchName)
                 .setPartitionIndex(partitionIndex)
                 .setKind(formatConstant(kind))
                 .setOutcome(formatConstant(outcome))

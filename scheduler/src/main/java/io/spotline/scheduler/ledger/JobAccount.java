@@ -74,7 +74,7 @@ final class JobAccount {
                 .getBreakdown()
                 .getStagesList()
                 .forEach(completed -> timesByStageIndex.remove(completed.getStageIndex()));
-        for (StageRun stage : job.stages) {
+        for (StageRun stage : job.stages.getPlanStages()) {
             TimeBreakdown earlierTimes = timesByStageIndex.get(stage.index);
             if (earlierTimes == null && stage.isResolved() && !stage.isCompleted()) {
                 startStage(stage, stage.progress.startMicros);

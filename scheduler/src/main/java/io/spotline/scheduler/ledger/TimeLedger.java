@@ -108,7 +108,8 @@ public final class TimeLedger {
     /** Call after {@code stage} has been resolved or completed. */
     public void updateStage(StageRun stage) {
         JobAccount account = accountsByJob.get(stage.job);
-        if (account == null || !isObserving) {
+        // The stages of branches overlap, so only the job has a breakdown of their time.
+        if (account == null || !isObserving || stage.branch != null) {
             return;
         }
         long nowMicros = outbox.getNowMicros();

@@ -72,8 +72,11 @@ public final class Attempts {
                         .setIsolated(attempt.isIsolated)
                         .setIsRebuild(task.partition.hasResult)
                         .setJobPriority(stage.job.getPriority())
-                        .addAllInputs(stage.inputEdges.computeRanges(task))
-                        .setPriority((stage.isCompleted() ? REBUILD_PRIORITY : 0) - stage.depth);
+                        .setPriority(
+                                (stage.isCompleted() ? REBUILD_PRIORITY : 0)
+                                        // The tasks of branches start in the order of their leases.
+                                        - (stage.branch == null ? stage.depth : 0));
+        stage.inputEdges.describeInputs(task, spec);
         if (stage.plan.hasSource()) {
             SourceSplits.addSplits(stage.plan.getSource(), task.index, spec);
         }

@@ -48,6 +48,28 @@ public final class Lineage {
         stage.inputEdges.endUnresolvedDemand(changedPartitions);
     }
 
+    /** Ends the demand of {@code stage}, and releases its inputs. Call at most once per stage. */
+    public void abandonStage(StageRun stage) {
+        stage.lineage.isAbandoned = true;
+        if (!stage.isCompleted()) {
+            if (!stage.isResolved()) {
+                stage.inputEdges.endUnresolvedDemand(changedPartitions);
+            }
+            endFirstReads(stage);
+        }
+        updateRetention(stage);
+    }
+
+    /** Call once no first run of a task of {@code stage} reads its inputs any more. */
+    public static void endFirstReads(StageRun stage) {
+        for (StageRun input : stage.inputs) {
+            input.progress.completedConsumerCount += stage.keepsInputs() ? 0 : 1;
+            if (!input.isFrontier()) {
+                stage.job.frontierStages.remove(input);
+            }
+        }
+    }
+
     public void propagateChanges() {
         for (Partition partition; (partition = changedPartitions.poll()) != null; ) {
             if (partition.isCurrent()) {
@@ -108,10 +130,11 @@ public final class Lineage {
         Deque<StageRun> stages = new ArrayDeque<>(List.of(changedStage));
         for (StageRun stage; (stage = stages.poll()) != null; ) {
             boolean isDurable = stage.isSink() || stage.checkpoint.state == CheckpointState.SAVED;
-            if (!stage.lineage.retainsInputs
-                    || !stage.isCompleted()
-                    || stage.keepsInputs()
-                    || (stage.isRetained() && !isDurable)) {
+            boolean needsInputs =
+                    !stage.isCompleted()
+                            || stage.keepsInputs()
+                            || (stage.isRetained() && !isDurable);
+            if (!stage.lineage.retainsInputs || (needsInputs && !stage.lineage.isAbandoned)) {
                 continue;
             }
             stage.lineage.retainsInputs = false;

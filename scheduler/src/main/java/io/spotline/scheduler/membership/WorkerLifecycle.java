@@ -252,7 +252,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
                 !fleet.getDrainingWorkers().isEmpty()
                         && jobsById.values().stream()
                                 .filter(job -> !job.isEndDelayed)
-                                .flatMap(job -> job.stages.stream())
+                                .flatMap(job -> job.stages.listActiveStages().stream())
                                 .anyMatch(
                                         stage ->
                                                 stage.isSink()

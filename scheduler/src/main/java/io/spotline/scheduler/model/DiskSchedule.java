@@ -13,7 +13,7 @@ public final class DiskSchedule {
          * That of the first completions, in which the stages have fitted. Incomplete ones are last.
          */
         COMPLETION,
-        /** That of the stage indexes, which finishes one branch before it starts the next. */
+        /** That of the plan, which finishes one subgraph before it starts the next. */
         PLAN;
 
         @Override
@@ -26,7 +26,7 @@ public final class DiskSchedule {
                 case CONCURRENT -> 0;
                 case COMPLETION ->
                         stage.isCompleted() ? stage.progress.completionIndex : Long.MAX_VALUE;
-                case PLAN -> stage.index;
+                case PLAN -> stage.sortKey;
             };
         }
     }

@@ -13,6 +13,8 @@ import java.util.Queue;
  * changedPartitions}.
  */
 public final class Edge {
+    static final int GATHERED = -1;
+
     final StageRun producer;
     public final StageRun consumer;
     final boolean isNarrow;
@@ -20,7 +22,7 @@ public final class Edge {
     /** Whether every attempt of a task reads all of its range: a table or a summary. */
     final boolean isSideInput;
 
-    /** The index in the consumer's {@code plan.getInputsList()}. */
+    /** The index in the consumer's {@code plan.getInputsList()}, or {@link #GATHERED}. */
     final int inputIndex;
 
     Edge(StageRun producer, StageRun consumer, int inputIndex, InputKind kind) {
@@ -31,6 +33,10 @@ public final class Edge {
         isSideInput = !isNarrow && kind != InputKind.INPUT_KIND_SHUFFLE;
         // Until its ranges are known, the consumer demands every partition.
         producer.lineage.wideDemandCount++;
+    }
+
+    public boolean isGathered() {
+        return inputIndex == GATHERED;
     }
 
     public boolean isShuffle() {

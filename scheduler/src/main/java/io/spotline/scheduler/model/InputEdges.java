@@ -1,15 +1,23 @@
 package io.spotline.scheduler.model;
 
 import io.spotline.plan.ConditionalStages;
+import io.spotline.plan.Gathers;
 import io.spotline.plan.Positions;
+import io.spotline.plan.SideFileStages;
 import io.spotline.plan.StageLayouts;
+import io.spotline.plan.StageLookup;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.StageInput;
+import io.spotline.protocol.message.StageLayout;
+import io.spotline.protocol.message.TaskSpec;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +27,12 @@ public final class InputEdges {
     private final List<Edge> edges = new ArrayList<>();
     private final List<Edge> narrowEdges = new ArrayList<>();
     private final List<Edge> wideEdges = new ArrayList<>();
+
+    /**
+     * By the producer's index, and so in the order of the items. They join the narrow edges at the
+     * resolution.
+     */
+    private final SortedMap<Integer, Edge> gatheredEdges = new TreeMap<>();
 
     /** Empty until the stage is resolved. */
     private List<StageLayouts.InputShape> shapes = List.of();
@@ -42,9 +56,22 @@ public final class InputEdges {
         return edge;
     }
 
-    /** Describes the producers' results so far, from which the stage's layout follows. */
-    public List<StageLayouts.InputShape> createShapes() {
-        return edges.stream()
+    Edge addGatheredEdge(StageRun producer) {
+        Edge edge = new Edge(producer, stage, Edge.GATHERED, InputKind.INPUT_KIND_NARROW);
+        gatheredEdges.put(producer.index, edge);
+        return edge;
+    }
+
+    /** Returns the layout that follows from the producers' results so far. */
+    public StageLayout chooseLayout() {
+        return stage.plan.hasGather()
+                ? Gathers.chooseLayout(
+                        stage.plan, createShapes(edges), createShapes(gatheredEdges.values()))
+                : StageLayouts.chooseLayout(stage.plan, createShapes(edges));
+    }
+
+    private static List<StageLayouts.InputShape> createShapes(Collection<Edge> inputEdges) {
+        return inputEdges.stream()
                 .map(edge -> edge.producer)
                 .map(
                         producer ->
@@ -64,19 +91,49 @@ public final class InputEdges {
     }
 
     void fixShapes() {
-        shapes = createShapes();
+        shapes = createShapes(edges);
+        narrowEdges.addAll(gatheredEdges.values());
         wideEdges.removeIf(edge -> !readsInput(edge.inputIndex));
         narrowPartitions =
                 narrowEdges.stream().flatMap(edge -> edge.producer.partitions.stream()).toList();
         meanTaskBytes =
-                edges.stream()
+                Stream.concat(edges.stream(), gatheredEdges.values().stream())
                                 .filter(edge -> !edge.isSideInput)
                                 .mapToDouble(edge -> (double) edge.producer.results.rawBytes)
                                 .sum()
                         / stage.layout.getTaskCount();
     }
 
-    /** Returns what {@code task} reads over each edge. */
+    /**
+     * Adds what {@code task} reads to {@code spec}, and its stage if the workers' plan lacks that.
+     */
+    public void describeInputs(Task task, TaskSpec.Builder spec) {
+        spec.addAllInputs(computeRanges(task));
+        if (stage.branch != null) {
+            StageLookup stages =
+                    new StageLookup(
+                            stage.job.submission.getGraph().getPlanVersion(),
+                            index -> stage.job.stages.get(index).plan);
+            spec.setBranch(
+                            stage.job.branches.plans.describeTask(stage.index).toBuilder()
+                                    .putAllSideFileStages(
+                                            SideFileStages.describeBranchStages(
+                                                    stages, stage.index)))
+                    .addAllStageInputs(stage.plan.getInputsList());
+        } else if (stage.plan.hasGather()) {
+            Gathers.addInputs(
+                    stage.plan,
+                    findNarrowPartitions(task).stream()
+                            .map(
+                                    partition ->
+                                            new Gathers.GatheredPartition(
+                                                    partition.stage.index, partition.index))
+                            .toList(),
+                    spec);
+        }
+    }
+
+    /** Returns what {@code task} reads from each input of the stage's plan. */
     public List<InputRange> computeRanges(Task task) {
         return StageLayouts.computeInputRanges(stage.plan, shapes, stage.layout, task.index);
     }
@@ -219,5 +276,6 @@ public final class InputEdges {
     /** Ends the demand for every input partition that the stage has until it is resolved. */
     public void endUnresolvedDemand(Queue<Partition> changedPartitions) {
         edges.forEach(edge -> edge.addWideDemand(-1, changedPartitions));
+        gatheredEdges.values().forEach(edge -> edge.addWideDemand(-1, changedPartitions));
     }
 }

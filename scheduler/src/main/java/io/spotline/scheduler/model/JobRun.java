@@ -2,6 +2,7 @@ package io.spotline.scheduler.model;
 
 import io.spotline.plan.ConditionalStages;
 import io.spotline.plan.SideFileStages;
+import io.spotline.plan.StageLookup;
 import io.spotline.protocol.message.DollarBill;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobStart;
@@ -14,15 +15,18 @@ import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageReport;
 import io.spotline.scheduler.PolicyKind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one job, from its submission to its end. */
@@ -30,14 +34,16 @@ public final class JobRun {
     /** A failure that takes longer counts as delayed. */
     private static final long END_TIMEOUT_MICROS = 60_000_000;
 
-    /** Rebuilds first, then the stages that are farthest from a sink. */
+    /** Rebuilds first, then the oldest branch, then the stages that are farthest from a sink. */
     private static final Comparator<StageRun> URGENCY =
             Comparator.<StageRun, Boolean>comparing(stage -> !stage.isCompleted())
+                    .thenComparingInt(stage -> stage.branch == null ? -1 : stage.branch.startRank)
                     .thenComparingInt(stage -> -stage.depth)
                     .thenComparingInt(stage -> stage.index);
 
+    /** Topological. */
     public static final Comparator<StageRun> STAGE_ORDER =
-            Comparator.comparingInt(stage -> stage.index);
+            Comparator.comparingLong(stage -> stage.sortKey);
 
     public final long id;
     public final JobSubmitted submission;
@@ -45,10 +51,12 @@ public final class JobRun {
     public final long submittedMicros;
     public final JobReuse reuse;
     private final JobStart jobStart;
-    public final List<StageRun> stages = new ArrayList<>();
+    public final JobStages stages;
+    public final JobBranches branches;
+    public final BranchTotals branchTotals = new BranchTotals();
 
-    /** The stages whose commands state several cores, or their memory. */
-    public final List<StageRun> heavyStages = new ArrayList<>();
+    /** The stages whose commands state several cores, or their memory, except in ended branches. */
+    public final Set<StageRun> heavyStages = new LinkedHashSet<>();
 
     private final List<StageRun> sourceStages = new ArrayList<>();
 
@@ -77,6 +85,7 @@ public final class JobRun {
     public final JobReport.Builder history = JobReport.newBuilder();
 
     public final JobReport.Builder unproposedHistory = JobReport.newBuilder();
+    private final Set<Map.Entry<Integer, String>> templateDecisionKinds = new HashSet<>();
 
     /** The time up to which earlier leaders have billed this job. */
     public long inheritedBillingMicros;
@@ -185,15 +194,17 @@ public final class JobRun {
         this.policy = PolicyKind.parseName(submission.getOptions().getPolicy());
         this.submittedMicros = submittedMicros;
         this.inheritedBillingMicros = submittedMicros;
-        StageGraph.Builder graph = submission.getGraph().toBuilder();
+        StageGraph.Builder graph =
+                submission.getGraph().toBuilder().clearBranches().clearBranchShapes();
         // Workers need the reader names, and the commands of a job that release 0.3.0 resumed.
         if (!submission.hasResumption()
                 && graph.getStageIdentitiesList().stream()
                         .allMatch(identity -> identity.getReaderNamesCount() == 0)) {
             graph.clearStageIdentities();
         }
+        StageLookup lookup = new StageLookup(graph.getPlanVersion(), graph::getStages);
         for (int index = 0; index < graph.getStagesCount(); index++) {
-            if (graph.getStages(index).hasSource() && !SideFileStages.isSource(graph, index)) {
+            if (graph.getStages(index).hasSource() && !SideFileStages.isSource(lookup, index)) {
                 graph.getStagesBuilder(index).getSourceBuilder().clearTasks();
             }
         }
@@ -210,21 +221,33 @@ public final class JobRun {
             start.setReuseOrder(reuse.createOrder());
         }
         this.jobStart = start.build();
+        List<StageRun> planStages = new ArrayList<>();
         for (Stage plan : ConditionalStages.shareSourceTasks(submission.getGraph())) {
-            StageRun stage = new StageRun(this, stages.size(), plan);
-            for (StageInput edge : plan.getInputsList()) {
-                stage.connectInput(stages.get(edge.getStageIndex()), edge.getKind());
-            }
-            stages.add(stage);
-            if (stage.demand.isHeavy()) {
-                heavyStages.add(stage);
-            }
+            StageRun stage = new StageRun(this, planStages.size(), plan);
+            connectStage(stage, planStages::get);
+            planStages.add(stage);
             if (stage.inputs.isEmpty()) {
-                advancedStages.add(stage);
                 sourceStages.add(stage);
             }
+            usedStageCount += stage.isUnused() ? 0 : 1;
         }
-        updateUsedStages();
+        branches = new JobBranches(this, planStages);
+        stages = new JobStages(Collections.unmodifiableList(planStages), branches);
+        usedStageCount += branches.countUnconditionalStages();
+        updateDepths(planStages);
+    }
+
+    /** Connects the new {@code stage} to its producers, which {@code getStage} finds by index. */
+    void connectStage(StageRun stage, IntFunction<StageRun> getStage) {
+        for (StageInput edge : stage.plan.getInputsList()) {
+            stage.connectInput(getStage.apply(edge.getStageIndex()), edge.getKind());
+        }
+        if (stage.demand.isHeavy()) {
+            heavyStages.add(stage);
+        }
+        if (stage.inputs.isEmpty() || stage.branch != null) {
+            advancedStages.add(stage);
+        }
     }
 
     /** Returns the slot time of the accepted results, without their waits for the store. */
@@ -236,19 +259,26 @@ public final class JobRun {
         return micros;
     }
 
-    /** Derives the stage count and the depths, to which unused stages add nothing. */
-    void updateUsedStages() {
+    /** Call when the conditional {@code stage} has turned out to run. */
+    void addUsedStage(StageRun stage) {
+        usedStageCount++;
+        updateDepths(stage.branch == null ? stages.getPlanStages() : stage.branch.stages);
+    }
+
+    /**
+     * Derives the depths within the plan or within one branch. Unused stages add nothing to them.
+     */
+    void updateDepths(List<StageRun> subgraph) {
         // The depth is part of the sort key of runnableStages.
-        List<StageRun> runnable = List.copyOf(runnableStages);
-        runnableStages.clear();
-        usedStageCount = 0;
-        for (StageRun stage : stages.reversed()) {
+        List<StageRun> runnable = subgraph.stream().filter(runnableStages::contains).toList();
+        runnable.forEach(runnableStages::remove);
+        for (StageRun stage : subgraph.reversed()) {
             if (!stage.isUnused()) {
-                usedStageCount++;
                 maxDepth = Math.max(maxDepth, stage.depth);
             }
             for (StageRun input : stage.inputs) {
-                if (!stage.isUnused() || ConditionalStages.isConditional(input.plan)) {
+                if (input.branch == stage.branch
+                        && (!stage.isUnused() || ConditionalStages.isConditional(input.plan))) {
                     input.depth = Math.max(input.depth, stage.depth + 1);
                 }
             }
@@ -264,7 +294,7 @@ public final class JobRun {
     }
 
     public @Nullable StageRun findStage(int stageIndex) {
-        return stageIndex >= 0 && stageIndex < stages.size() ? stages.get(stageIndex) : null;
+        return stages.findStage(stageIndex);
     }
 
     /** Returns the partition that {@code key} names, or null if its stage is not resolved. */
@@ -388,7 +418,18 @@ public final class JobRun {
         return micros / 1e6 + counters.getRecomputedSeconds();
     }
 
+    /**
+     * Of the decisions for the stages of branches, keeps the first of each kind per template stage.
+     */
     public void addDecision(PolicyDecision decision) {
+        if (decision.getStageIndexesCount() == 1
+                && decision.getStageIndexes(0) >= stages.getPlanStages().size()) {
+            int templateIndex = branches.plans.findTemplateIndex(decision.getStageIndexes(0));
+            if (!templateDecisionKinds.add(Map.entry(templateIndex, decision.getKind()))) {
+                return;
+            }
+            decision = decision.toBuilder().setStageIndexes(0, templateIndex).build();
+        }
         history.addDecisions(decision);
         unproposedHistory.addDecisions(decision);
     }

@@ -19,6 +19,9 @@ public final class StageLineage {
     /** Whether a first run or a rebuild of this stage could still read its inputs. */
     public boolean retainsInputs = true;
 
+    /** Whether the stage will never run again, whether it has completed or not. */
+    public boolean isAbandoned;
+
     /** The number of output edges whose consumer no longer retains its inputs. */
     public int releasedConsumerCount;
 

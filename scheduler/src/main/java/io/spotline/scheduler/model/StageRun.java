@@ -26,6 +26,15 @@ public final class StageRun {
     public final int index;
     public final Stage plan;
 
+    /** Null outside branches. */
+    public final @Nullable BranchRun branch;
+
+    /** The index under which reports show the stage: in a branch, that of its template stage. */
+    public final int planIndex;
+
+    /** See {@link JobRun#STAGE_ORDER}. */
+    final long sortKey;
+
     /** What each attempt occupies on its worker. */
     public final Resources demand;
 
@@ -62,7 +71,10 @@ public final class StageRun {
 
     public final StageProgress progress = new StageProgress();
     public final StageResults results = new StageResults(this);
-    public final StageCounters counters = new StageCounters();
+
+    /** A template stage shares them with its stages in the branches. */
+    public final StageCounters counters;
+
     public final StageLineage lineage = new StageLineage();
     public final StageCheckpoint checkpoint = new StageCheckpoint();
     public final StageCopies copies = new StageCopies();
@@ -72,9 +84,31 @@ public final class StageRun {
     public final LocalityDelay localityDelay = new LocalityDelay(this);
 
     StageRun(JobRun job, int index, Stage plan) {
+        this(job, null, index, index, plan, new StageCounters());
+    }
+
+    StageRun(StageRun template, BranchRun branch, int index, Stage plan) {
+        this(template.job, branch, template.index, index, plan, template.counters);
+    }
+
+    private StageRun(
+            JobRun job,
+            @Nullable BranchRun branch,
+            int planIndex,
+            int index,
+            Stage plan,
+            StageCounters counters) {
         this.job = job;
+        this.branch = branch;
+        this.planIndex = planIndex;
         this.index = index;
         this.plan = plan;
+        this.counters = counters;
+        // The stages of branches follow the first template stage of their scatter.
+        sortKey =
+                branch == null
+                        ? (long) index << 32
+                        : branch.scatter.templateStages.getFirst().sortKey + index;
         demand = Resources.fromMessage(plan.getCommandResources());
         sourceBytes = isUnused() ? 0 : sumSourceBytes();
     }
@@ -83,9 +117,11 @@ public final class StageRun {
         return plan.getSource().getTasksList().stream().mapToLong(StageRun::sumSplitBytes).sum();
     }
 
-    /** Returns whether the stage is conditional, and is skipped or may still be. */
+    /**
+     * Returns whether the stage is a template, or is conditional and is skipped or may still be.
+     */
     public boolean isUnused() {
-        return !isResolved() && ConditionalStages.isConditional(plan);
+        return !isResolved() && (plan.getIsTemplate() || ConditionalStages.isConditional(plan));
     }
 
     /** Returns whether the stage's condition is complete and does not hold. */
@@ -115,10 +151,31 @@ public final class StageRun {
         producer.outputEdges.add(inputEdges.addEdge(producer, kind));
         producer.consumers.add(this);
         inputs.add(producer);
+        progress.completedInputCount += producer.progress.isCompletionProposed ? 1 : 0;
+    }
+
+    /**
+     * Adds the edge from the stage of a branch that has the dataset of {@code plan.getGather()}.
+     */
+    void connectGatheredInput(StageRun producer) {
+        producer.outputEdges.add(inputEdges.addGatheredEdge(producer));
+        producer.consumers.add(this);
+        inputs.add(producer);
+    }
+
+    /** Returns whether a stage outside the stage's branch reads it. */
+    public boolean isGathered() {
+        return branch != null && consumers.stream().anyMatch(consumer -> consumer.branch == null);
+    }
+
+    /** Returns "" outside branches. */
+    public String getBranchName() {
+        return branch == null ? "" : branch.name;
     }
 
     /** Creates the tasks and partitions of {@code layout}. All inputs must be complete. */
     public void resolveLayout(StageLayout layout) {
+        job.branches.recordResolution(this);
         this.layout = layout;
         inputEdges.fixShapes();
         partitions =
@@ -142,7 +199,7 @@ public final class StageRun {
         }
         if (ConditionalStages.isConditional(plan)) {
             sourceBytes = sumSourceBytes();
-            job.updateUsedStages();
+            job.addUsedStage(this);
         }
     }
 
@@ -256,6 +313,8 @@ public final class StageRun {
     /** Returns whether the stage's inputs stay in use until the job ends, for a later job. */
     public boolean keepsInputs() {
         return (isSink() || plan.getStartsFileOutput())
+                && branch == null
+                && !plan.getIsTemplate()
                 && job.submission.getOptions().getRetainsCompleted();
     }
 
@@ -352,6 +411,11 @@ public final class StageRun {
 
     @Override
     public String toString() {
-        return "stage " + index + " (" + plan.getName() + ")";
+        return "stage "
+                + planIndex
+                + " ("
+                + plan.getName()
+                + ")"
+                + (branch == null ? "" : " of branch " + branch.name);
     }
 }

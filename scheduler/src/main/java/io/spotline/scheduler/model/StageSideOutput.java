@@ -1,7 +1,6 @@
 package io.spotline.scheduler.model;
 
 import io.spotline.protocol.SideOutputs;
-import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.SideOutput;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageReport;
@@ -38,7 +37,12 @@ public final class StageSideOutput {
 
     private void addRejectedRecordCount(int count) {
         rejectedRecordCount += count;
-        stage.job.rejectedRecordCount += count;
+        // The job counts those of a branch once that has completed.
+        if (stage.branch == null) {
+            stage.job.rejectedRecordCount += count;
+        } else {
+            stage.branch.rejectedRecordCount += count;
+        }
     }
 
     /** Replaces the values by those of {@code record}, which no later result changes. */
@@ -60,14 +64,12 @@ public final class StageSideOutput {
                                 .toList());
     }
 
-    public void addToReports(StageReport.Builder stageReport, JobReport.Builder jobReport) {
-        stageReport.setRejectedRecordCount(rejectedRecordCount);
+    public void addToReport(StageReport.Builder report) {
+        report.setRejectedRecordCount(rejectedRecordCount);
         counters.forEach(
                 (name, value) -> {
                     if (value != 0) {
-                        stageReport.putCounters(name, value);
-                        jobReport.putCounters(
-                                name, jobReport.getCountersOrDefault(name, 0) + value);
+                        report.putCounters(name, value);
                     }
                 });
     }

@@ -1,14 +1,11 @@
 package io.spotline.scheduler.progress;
 
-import io.spotline.plan.StageLayouts;
 import io.spotline.protocol.DefinitionSet;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.SideOutputs;
-import io.spotline.protocol.message.CommitDecided;
-import io.spotline.protocol.message.CommittedOutput;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
@@ -18,7 +15,6 @@ import io.spotline.protocol.message.RejectsOutput;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.StageResolved;
-import io.spotline.protocol.message.TsvColumns;
 import io.spotline.scheduler.accounting.JobReports;
 import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.lineage.Lineage;
@@ -31,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Proposes and applies the records that advance a job: stage layouts, digests and the commit. */
@@ -56,6 +51,9 @@ public final class JobProgress {
         checkRejectedRecordCount(job);
         proposeFailure(job);
         for (StageRun stage; !job.isEnding && (stage = job.advancedStages.pollFirst()) != null; ) {
+            if (stage.plan.getIsTemplate()) {
+                continue;
+            }
             if (!stage.progress.isResolutionProposed && stage.isSkippable()) {
                 // A layout without tasks also completes the stage.
                 stage.progress.isResolutionProposed = true;
@@ -67,10 +65,10 @@ public final class JobProgress {
                                         StageResolved.newBuilder().setStageIndex(stage.index)));
                 job.advancedStages.addAll(stage.consumers);
             } else if (!stage.progress.isResolutionProposed
-                    && stage.progress.completedInputCount == stage.plan.getInputsCount()) {
+                    && stage.progress.completedInputCount == stage.plan.getInputsCount()
+                    && !job.branches.isAwaitedBy(stage)) {
                 stage.progress.isResolutionProposed = true;
-                StageLayout layout =
-                        StageLayouts.chooseLayout(stage.plan, stage.inputEdges.createShapes());
+                StageLayout layout = stage.inputEdges.chooseLayout();
                 outbox.proposeRecord(
                         job.id,
                         MetadataRecord.newBuilder()
@@ -103,7 +101,8 @@ public final class JobProgress {
                 && job.completionMicros.size() == job.usedStageCount) {
             job.setEnding(true);
             outbox.proposeRecord(
-                    job.id, MetadataRecord.newBuilder().setCommitDecided(describeCommit(job)));
+                    job.id,
+                    MetadataRecord.newBuilder().setCommitDecided(JobCommits.describeCommit(job)));
         }
     }
 
@@ -118,6 +117,7 @@ public final class JobProgress {
                                             Failure.newBuilder()
                                                     .setMessage(message)
                                                     .setStageName(stage.plan.getName())
+                                                    .setBranchName(stage.getBranchName())
                                                     .build()));
         }
     }
@@ -129,7 +129,7 @@ public final class JobProgress {
             return;
         }
         int index = output.getMaxRecordCount();
-        for (StageRun stage : job.stages) {
+        for (StageRun stage : JobCommits.listAcceptedStages(job)) {
             List<RejectedRecord> records =
                     stage.results.sideOutput.sumResults().getRejectedRecordsList();
             if (index < records.size()) {
@@ -137,6 +137,7 @@ public final class JobProgress {
                         job,
                         SideOutputs.describeExcess(records.get(index), output)
                                 .setStageName(stage.plan.getName())
+                                .setBranchName(stage.getBranchName())
                                 .build());
                 return;
             }
@@ -147,7 +148,9 @@ public final class JobProgress {
     private static void markCompletionProposed(StageRun stage) {
         if (!stage.progress.isCompletionProposed) {
             stage.progress.isCompletionProposed = true;
-            stage.consumers.forEach(consumer -> consumer.progress.completedInputCount++);
+            stage.outputEdges.stream()
+                    .filter(edge -> !edge.isGathered())
+                    .forEach(edge -> edge.consumer.progress.completedInputCount++);
         }
     }
 
@@ -208,6 +211,7 @@ public final class JobProgress {
             job.advancedStages.addAll(stage.consumers);
             lineage.activateStage(stage);
             stage.disconnectStage();
+            job.branches.recordCompletion(stage);
             return;
         }
         stage.progress.startMicros = timeMicros;
@@ -244,12 +248,8 @@ public final class JobProgress {
         stage.progress.completionIndex = job.completionMicros.size();
         ledger.updateStage(stage);
         stage.results.adoptTotals(record);
-        for (StageRun input : stage.inputs) {
-            input.progress.completedConsumerCount += stage.keepsInputs() ? 0 : 1;
-            if (!input.isFrontier()) {
-                job.frontierStages.remove(input);
-            }
-        }
+        job.branches.recordCompletion(stage);
+        Lineage.endFirstReads(stage);
         job.completionMicros.add(timeMicros);
         job.advancedStages.addAll(stage.consumers);
         Lineage.updateRetention(stage);
@@ -307,42 +307,6 @@ public final class JobProgress {
             if (stage.isSink()) {
                 record.addObjectIds(partition.objectId);
             }
-        }
-        return record.build();
-    }
-
-    private static CommitDecided describeCommit(JobRun job) {
-        CommitDecided.Builder record = CommitDecided.newBuilder();
-        Map<String, TsvColumns> columnsByOutput =
-                SideOutputs.describeTsvOutputs(
-                        job.submission.getGraph(),
-                        job.stages.stream()
-                                .map(stage -> stage.results.sideOutput.sumResults())
-                                .toList());
-        for (StageRun stage : job.stages) {
-            if (stage.isSink()) {
-                CommittedOutput.Builder output =
-                        record.addOutputsBuilder()
-                                .setOutputName(stage.plan.getOutputName())
-                                .setFileSuffix(stage.plan.getFileSuffix());
-                Optional.ofNullable(columnsByOutput.get(output.getOutputName()))
-                        .ifPresent(output::setTsvColumns);
-                for (Partition part : stage.partitions) {
-                    output.addObjectIds(part.objectId)
-                            .addLengths(part.storedBytes)
-                            .addDigests(part.digest);
-                }
-            }
-        }
-        if (job.submission.getGraph().hasRejectsOutput()) {
-            record.addOutputsBuilder()
-                    .setOutputName(job.submission.getGraph().getRejectsOutput().getOutputName())
-                    .setFileSuffix(SideOutputs.REJECTS_FILE_SUFFIX)
-                    .setContent(
-                            SideOutputs.formatRejects(
-                                    job.stages.stream()
-                                            .map(stage -> stage.results.sideOutput.sumResults())
-                                            .toList()));
         }
         return record.build();
     }

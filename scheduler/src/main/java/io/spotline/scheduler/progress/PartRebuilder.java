@@ -1,6 +1,5 @@
 package io.spotline.scheduler.progress;
 
-import io.spotline.protocol.RetainedResults;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Partition;
@@ -21,19 +20,26 @@ public final class PartRebuilder {
 
     public void rebuildParts(JobRun job, Map<String, List<Integer>> partitionIndexesByOutputName) {
         job.setEnding(false);
-        for (StageRun stage : job.stages) {
-            List<Integer> indexes = partitionIndexesByOutputName.get(stage.plan.getOutputName());
-            if (!stage.isSink() || indexes == null) {
-                continue;
-            }
-            findSegmentStage(stage).ifPresent(this::discardSegments);
-            for (int index : indexes) {
-                Partition part = stage.partitions.get(index);
-                part.discardObject();
-                lineage.markChanged(part);
-                lineage.addDemand(part, 1);
-            }
-        }
+        JobCommits.listPartsByOutputName(job)
+                .forEach(
+                        (outputName, parts) -> {
+                            List<Partition> damagedParts =
+                                    partitionIndexesByOutputName
+                                            .getOrDefault(outputName, List.of())
+                                            .stream()
+                                            .map(parts::get)
+                                            .toList();
+                            damagedParts.stream()
+                                    .map(part -> part.stage)
+                                    .distinct()
+                                    .flatMap(stage -> findSegmentStage(stage).stream())
+                                    .forEach(this::discardSegments);
+                            for (Partition part : damagedParts) {
+                                part.discardObject();
+                                lineage.markChanged(part);
+                                lineage.addDemand(part, 1);
+                            }
+                        });
         lineage.propagateChanges();
     }
 
@@ -44,19 +50,15 @@ public final class PartRebuilder {
     }
 
     private static Optional<StageRun> findSegmentStage(StageRun stage) {
-        return RetainedResults.findSegmentStage(stage.plan, stage.job.submission.getGraph())
-                .stream()
-                .mapToObj(stage.job.stages::get)
-                .findFirst();
+        return stage.inputs.stream().filter(input -> input.plan.getWritesSegments()).findFirst();
     }
 
     /** Returns whether {@code job} has completed its stages, but cannot propose its commit yet. */
     public static boolean isRebuilding(JobRun job) {
         return !job.isEnding
                 && job.completionMicros.size() == job.usedStageCount
-                && !job.stages.stream()
-                        .filter(StageRun::isSink)
-                        .flatMap(stage -> stage.partitions.stream())
+                && !JobCommits.listPartsByOutputName(job).values().stream()
+                        .flatMap(List::stream)
                         .allMatch(Partition::isAvailable);
     }
 

@@ -189,6 +189,7 @@ public final class PartitionCatalog {
                                 Identifiers.formatId(digest),
                                 operatorNames))
                 .setStageName(plan.getName())
+                .setBranchName(partition.stage.getBranchName())
                 .setOperatorName(operatorNames)
                 .setInput("partition " + partition.task.index)
                 .build();

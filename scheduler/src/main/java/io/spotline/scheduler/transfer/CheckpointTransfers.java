@@ -152,7 +152,7 @@ public final class CheckpointTransfers {
     public void applySave(StageRun stage, CheckpointSaved record) {
         stage.job.savedCheckpointCount++;
         stage.job.savedCheckpointBytes += stage.results.storedBytes;
-        if (stage.checkpoint.state != CheckpointState.RELEASED) {
+        if (stage.checkpoint.state != CheckpointState.RELEASED && stage.branch == null) {
             outbox.logMessage(stage.job.id, "saved the checkpoint of " + stage);
         }
         adoptCheckpoint(stage, record.getObjectIdsList());

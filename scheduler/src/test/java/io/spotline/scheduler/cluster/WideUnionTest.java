@@ -52,7 +52,7 @@ class WideUnionTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 7, 39})
     void taskDependsOnlyOnThePartitionsOfItsRanges(int taskCount) {
-        StageRun union = createUnion(taskCount).stages.getLast();
+        StageRun union = createUnion(taskCount).stages.getPlanStages().getLast();
         for (Task task : union.tasksByRank) {
             List<InputRange> ranges = union.inputEdges.computeRanges(task);
             List<Partition> expected = new ArrayList<>();

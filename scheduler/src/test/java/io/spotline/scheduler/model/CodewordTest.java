@@ -12,7 +12,13 @@ class CodewordTest {
         JobSubmitted.Builder submission = JobSubmitted.newBuilder();
         submission.getGraphBuilder().addStagesBuilder();
         GridRow row =
-                new StageGrid(new JobRun(1, submission.build(), 0).stages.getFirst(), 2).getRow(0);
+                new StageGrid(
+                                new JobRun(1, submission.build(), 0)
+                                        .stages
+                                        .getPlanStages()
+                                        .getFirst(),
+                                2)
+                        .getRow(0);
         WorkerState relay = new Fleet().addWorker(Registration.getDefaultInstance(), 0);
         row.setRelay(0, relay);
         Codeword codeword = new Codeword(row, 1000);

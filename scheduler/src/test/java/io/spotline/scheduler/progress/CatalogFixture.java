@@ -73,7 +73,7 @@ public final class CatalogFixture {
         worker = fleet.addWorker(Registration.getDefaultInstance(), 0);
         JobSubmitted.Builder submission = JobSubmitted.newBuilder();
         submission.getGraphBuilder().addStagesBuilder();
-        stage = new JobRun(1, submission.build(), 0).stages.getFirst();
+        stage = new JobRun(1, submission.build(), 0).stages.getPlanStages().getFirst();
         stage.resolveLayout(StageLayout.newBuilder().setTaskCount(partitionCount).build());
     }
 }

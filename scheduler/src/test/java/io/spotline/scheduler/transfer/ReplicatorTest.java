@@ -161,7 +161,7 @@ class ReplicatorTest {
     private static StageRun createStage() {
         JobSubmitted.Builder submission = JobSubmitted.newBuilder();
         submission.getGraphBuilder().addStagesBuilder();
-        StageRun stage = new JobRun(1, submission.build(), 0).stages.getFirst();
+        StageRun stage = new JobRun(1, submission.build(), 0).stages.getPlanStages().getFirst();
         stage.resolveLayout(StageLayout.newBuilder().setTaskCount(30).build());
         return stage;
     }

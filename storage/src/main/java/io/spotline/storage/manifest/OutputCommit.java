@@ -6,9 +6,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The decision to publish exactly these part files at {@code outputUri}. */
 public record OutputCommit(String outputUri, long jobId, List<Output> outputs) {
-    /** One sink of the job. The index in {@code parts} is the partition index. */
+    /**
+     * One sink of the job. The index in {@code parts} is the partition index.
+     *
+     * @param taskIndexes for an output of branches, the index of the task that wrote each part;
+     *     otherwise empty
+     */
     public record Output(
-            String name, String fileSuffix, List<Part> parts, @Nullable TsvValues tsvValues) {
+            String name,
+            String fileSuffix,
+            List<Part> parts,
+            @Nullable TsvValues tsvValues,
+            List<Integer> taskIndexes) {
+        public Output(
+                String name, String fileSuffix, List<Part> parts, @Nullable TsvValues tsvValues) {
+            this(name, fileSuffix, parts, tsvValues, List.of());
+        }
+
+        /** Returns the index in the name of the attempt's file. */
+        public int getTaskIndex(int partIndex) {
+            return taskIndexes.isEmpty() ? partIndex : taskIndexes.get(partIndex);
+        }
+
         public Output(String name, String fileSuffix, List<Part> parts) {
             this(name, fileSuffix, parts, null);
         }

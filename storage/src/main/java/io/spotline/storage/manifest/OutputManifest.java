@@ -139,7 +139,7 @@ public record OutputManifest(
                                 commit.jobId(),
                                 output.name(),
                                 output.fileSuffix(),
-                                index,
+                                output.getTaskIndex(index),
                                 part.objectId());
                 files.add(
                         new Entry(

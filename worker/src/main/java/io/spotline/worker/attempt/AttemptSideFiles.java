@@ -2,7 +2,9 @@ package io.spotline.worker.attempt;
 
 import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.plan.SideFileStages;
+import io.spotline.plan.StageLookup;
 import io.spotline.protocol.message.StageKey;
+import io.spotline.protocol.message.TaskSpec;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.job.TaskServices;
 import io.spotline.worker.job.WorkerJob;
@@ -19,9 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class AttemptSideFiles {
     private final TaskServices services;
     private final WorkerJob job;
+    private final StageLookup stages;
     private final Map<Integer, SideFileCache.Entry> entriesByStageIndex = new HashMap<>();
 
-    AttemptSideFiles(TaskServices services, WorkerJob job) {
+    AttemptSideFiles(TaskServices services, WorkerJob job, TaskSpec task) {
+        stages = job.getStages(task);
         this.services = services;
         this.job = job;
     }
@@ -32,7 +36,7 @@ final class AttemptSideFiles {
      */
     @SuppressWarnings("FutureReturnValueIgnored") // The loop handles the listener's failures.
     int fetchFiles(int stageIndex, Consumer<@Nullable IOException> listener) {
-        List<Integer> sourceIndexes = SideFileStages.listInputSources(job.getGraph(), stageIndex);
+        List<Integer> sourceIndexes = SideFileStages.listInputSources(stages, stageIndex);
         WorkerLoop loop = services.getLoop();
         for (int sourceIndex : sourceIndexes) {
             acquireEntry(sourceIndex)
@@ -48,7 +52,7 @@ final class AttemptSideFiles {
     List<SideFileCopy> waitForFiles(int stageIndex, AttemptEnvironment environment)
             throws IOException {
         List<SideFileCopy> copies = new ArrayList<>();
-        for (int sourceIndex : SideFileStages.listSources(job.getGraph(), stageIndex)) {
+        for (int sourceIndex : SideFileStages.listSources(stages, stageIndex)) {
             copies.add(acquireEntry(sourceIndex).waitForCopy(environment));
         }
         return copies;
@@ -60,7 +64,7 @@ final class AttemptSideFiles {
                 _ ->
                         services.sideFiles()
                                 .acquireEntry(
-                                        job.getSideFileSet(stageIndex),
+                                        job.getSideFileSet(stages, stageIndex),
                                         StageKey.newBuilder()
                                                 .setJobId(job.getDefinition().getJobId())
                                                 .setStageIndex(stageIndex)

@@ -165,7 +165,7 @@ final class InputScanner implements AttemptDivider.Host {
                         services,
                         job,
                         retained,
-                        new AttemptSideFiles(services, job),
+                        new AttemptSideFiles(services, job, spec),
                         source,
                         partitions.allocateFile(PartitionId.fromKey(spec.getKey())),
                         cancellation,

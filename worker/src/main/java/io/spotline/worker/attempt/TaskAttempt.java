@@ -116,11 +116,11 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
         loop = services.getLoop();
         hangDetector = job.createHangDetector(this::failAsHanging);
         partitions = services.fetchContext().partitions();
-        stage = job.getStage(spec.getKey().getStageIndex());
+        stage = job.getStage(spec);
         this.spec = Positions.restrictInputs(spec, stage);
         outputFile = partitions.allocateFile(PartitionId.fromKey(spec.getKey()));
         outputs = new AttemptOutputs(services, job, spec);
-        sideFiles = new AttemptSideFiles(services, job);
+        sideFiles = new AttemptSideFiles(services, job, spec);
         log = services.logs().createLog(spec);
         MemoryPool memory = services.fetchContext().memory();
         long maxPrefetchBytes =
@@ -133,7 +133,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                         memory,
                         job.getSourceReads(),
                         job.getDefinition().getCheckpointUri(),
-                        SideFileStages.isSource(job.getGraph(), spec.getKey().getStageIndex())
+                        SideFileStages.isSource(job.getStages(spec), spec.getKey().getStageIndex())
                                 ? List.of()
                                 : spec.getSplitsList(),
                         maxPrefetchBytes);

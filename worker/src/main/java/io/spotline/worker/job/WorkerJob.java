@@ -4,6 +4,8 @@ import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.jvm.CommonPoolSize;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.format.source.SideFileSet;
+import io.spotline.plan.StageLookup;
+import io.spotline.plan.TaskStages;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
@@ -16,7 +18,6 @@ import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SourceRead;
 import io.spotline.protocol.message.Stage;
-import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.protocol.message.TaskSpec;
@@ -231,18 +232,28 @@ public final class WorkerJob {
         return new JobOutputStore(services.store(), getDefinition(), start.getHasOutputMarker());
     }
 
-    public StageGraph getGraph() {
-        return start.getGraph();
+    /** Returns the stages that {@code task} can refer to. Thread-safe. */
+    public StageLookup getStages(TaskSpec task) {
+        return StageLookup.createForTask(start.getGraph(), task);
     }
 
     /** Returns the files of the source stage {@code stageIndex}. Thread-safe. */
-    public SideFileSet getSideFileSet(int stageIndex) {
+    public SideFileSet getSideFileSet(StageLookup stages, int stageIndex) {
         return sideFileSetsByStage.computeIfAbsent(
-                stageIndex, _ -> new SideFileSet(getStage(stageIndex).getSource()));
+                stageIndex, _ -> new SideFileSet(stages.getStage(stageIndex).getSource()));
     }
 
-    public Stage getStage(int stageIndex) {
-        return start.getGraph().getStages(stageIndex);
+    public Stage getStage(TaskSpec task) {
+        return TaskStages.bindInputs(
+                start.getGraph().getStages(TaskStages.getPlanIndex(task)), task);
+    }
+
+    private StageInput getInput(TaskSpec task, int inputIndex) {
+        // A task that gathers can have thousands of inputs, so this avoids a copy of its stage for
+        // each.
+        return task.getStageInputsCount() > 0
+                ? task.getStageInputs(inputIndex)
+                : getStage(task).getInputs(inputIndex);
     }
 
     public boolean isEnded() {
@@ -349,7 +360,7 @@ public final class WorkerJob {
 
     /** Returns a fetch that the caller must release. All tasks share a broadcast or a summary. */
     public InputFetch fetchInput(TaskSpec task, int inputIndex) {
-        StageInput input = getStage(task.getKey().getStageIndex()).getInputs(inputIndex);
+        StageInput input = getInput(task, inputIndex);
         InputRange range = task.getInputs(inputIndex);
         // The head of a divided task waits for its other ranges.
         ReadPriority priority =
@@ -409,7 +420,7 @@ public final class WorkerJob {
 
     public int countShuffleInputs(TaskSpec task) {
         return (int)
-                getStage(task.getKey().getStageIndex()).getInputsList().stream()
+                getStage(task).getInputsList().stream()
                         .filter(input -> input.getKind() == InputKind.INPUT_KIND_SHUFFLE)
                         .count();
     }

@@ -3,6 +3,7 @@ package io.spotline.worker.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.execution.Secrets;
+import io.spotline.plan.TaskStages;
 import io.spotline.protocol.message.LogChunk;
 import io.spotline.protocol.message.TaskSpec;
 import java.io.IOException;
@@ -136,7 +137,8 @@ public final class AttemptLog {
         LogChunk.Builder chunk =
                 LogChunk.newBuilder()
                         .setJobId(spec.getKey().getJobId())
-                        .setStageIndex(spec.getKey().getStageIndex())
+                        .setStageIndex(TaskStages.getPlanIndex(spec))
+                        .setBranchName(spec.getBranch().getName())
                         .setPartitionIndex(spec.getKey().getPartitionIndex())
                         .setAttemptId(spec.getAttemptId())
                         .setPrecedesFailure(hasFailed);

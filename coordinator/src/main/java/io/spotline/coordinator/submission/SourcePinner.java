@@ -1,0 +1,211 @@
+package io.spotline.coordinator.submission;
+
+import io.spotline.format.source.CommittedInputs;
+import io.spotline.format.source.InputSplits;
+import io.spotline.format.source.SideFilePlanner;
+import io.spotline.format.source.SplitPlanner;
+import io.spotline.plan.ConditionalStages;
+import io.spotline.plan.GraphSources;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.Source;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.storage.directory.LocalInputs;
+import io.spotline.storage.input.PlainDirectories;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectNotFoundException;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Lists the files of one submission's sources, and divides them into tasks. */
+final class SourcePinner {
+    /** A branch has globs of its own, and each takes a few requests to an S3 store. */
+    private static final int MAX_CONCURRENT_SOURCE_COUNT = 64;
+
+    private final ObjectStore store;
+    private final LocalInputs localInputs;
+    private final PlainDirectories plainDirectories = new PlainDirectories();
+    private long fileCount;
+    private long planBytes;
+
+    /** {@code directoryName} is empty unless {@code glob} names a side directory. */
+    private record Listing(String glob, String directoryName) {
+        Listing(Source source) {
+            this(source.getGlob(), source.getSideFiles().getDirectoryName());
+        }
+    }
+
+    @FunctionalInterface
+    private interface StoreFunction<K, V> {
+        V applyTo(K key) throws IOException;
+    }
+
+    /** {@code planBytes} is the size of the submission without the sources' tasks. */
+    SourcePinner(ObjectStore store, long planBytes) {
+        this.store = store;
+        this.planBytes = planBytes;
+        localInputs = new LocalInputs(store);
+    }
+
+    /** Sets the tasks of each source. A conditional stage shares those of another stage. */
+    void pinSources(StageGraph.Builder graph) throws IOException {
+        List<Integer> conditionalIndexes =
+                IntStream.range(0, graph.getStagesCount())
+                        .filter(
+                                index ->
+                                        graph.getStages(index).hasSource()
+                                                && ConditionalStages.isConditional(
+                                                        graph.getStages(index)))
+                        .boxed()
+                        .toList();
+        Map<Integer, Stage> conditionalStages =
+                conditionalIndexes.stream()
+                        .collect(Collectors.toMap(index -> index, graph::getStages));
+        conditionalStages.forEach(
+                (index, stage) -> graph.setStages(index, stage.toBuilder().clearSource()));
+        List<Source> sources = GraphSources.streamSources(graph.build()).toList();
+        // Sources with the same glob must see the same versions of the same objects.
+        Map<Listing, Long> sourceCountsByListing =
+                sources.stream()
+                        .collect(
+                                Collectors.groupingBy(
+                                        Listing::new, LinkedHashMap::new, Collectors.counting()));
+        Map<Listing, List<InputSplit>> objectsByListing =
+                computeValues(
+                        sourceCountsByListing.keySet(),
+                        Listing::glob,
+                        listing -> {
+                            List<InputSplit> objects =
+                                    listing.glob().isEmpty()
+                                            ? List.of()
+                                            : listInputs(listing.glob(), listing.directoryName());
+                            addFileCount(
+                                    objects.size()
+                                            * sourceCountsByListing.getOrDefault(listing, 0L));
+                            return objects;
+                        });
+        Map<Source, Long> countsBySource =
+                sources.stream()
+                        .collect(
+                                Collectors.groupingBy(
+                                        source -> source,
+                                        LinkedHashMap::new,
+                                        Collectors.counting()));
+        Map<Source, Source> pinnedSources =
+                computeValues(
+                        countsBySource.keySet(),
+                        Source::getGlob,
+                        source -> {
+                            Source pinned =
+                                    source.toBuilder()
+                                            .clearTasks()
+                                            .addAllTasks(
+                                                    SplitPlanner.planTasks(
+                                                            source,
+                                                            Objects.requireNonNull(
+                                                                    objectsByListing.get(
+                                                                            new Listing(source))),
+                                                            this::readPrefix))
+                                            .build();
+                            addPlanBytes(
+                                    pinned.getSerializedSize()
+                                            * countsBySource.getOrDefault(source, 0L));
+                            return pinned;
+                        });
+        GraphSources.updateSources(
+                graph, source -> Objects.requireNonNull(pinnedSources.get(source)));
+        conditionalStages.forEach(graph::setStages);
+        try {
+            plainDirectories.checkReusedDirectories(store);
+            SideFilePlanner.checkPaths(graph.build());
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID_REQUEST.createException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /**
+     * Calls {@code function} in order for local globs, whose state is not thread-safe, and
+     * concurrently for S3.
+     */
+    private static <K, V> Map<K, V> computeValues(
+            Collection<K> keys, Function<K, String> getGlob, StoreFunction<K, V> function)
+            throws IOException {
+        Map<K, V> valuesByKey = new HashMap<>();
+        List<K> s3Keys = new ArrayList<>();
+        for (K key : keys) {
+            if (StorageUris.isS3Uri(getGlob.apply(key))) {
+                s3Keys.add(key);
+            } else {
+                valuesByKey.put(key, function.applyTo(key));
+            }
+        }
+        try {
+            s3Keys.stream()
+                    .gather(
+                            Gatherers.mapConcurrent(
+                                    MAX_CONCURRENT_SOURCE_COUNT,
+                                    key -> {
+                                        try {
+                                            return Map.entry(key, function.applyTo(key));
+                                        } catch (IOException e) {
+                                            throw new UncheckedIOException(e);
+                                        }
+                                    }))
+                    .forEachOrdered(entry -> valuesByKey.put(entry.getKey(), entry.getValue()));
+        } catch (UncheckedIOException e) {
+            throw Objects.requireNonNull(e.getCause());
+        }
+        return valuesByKey;
+    }
+
+    private synchronized void addFileCount(long count) throws RequestRefusedException {
+        fileCount += count;
+        SizeLimits.checkLimit("the input file count", fileCount, SizeLimits.MAX_INPUT_FILE_COUNT);
+    }
+
+    private synchronized void addPlanBytes(long byteCount) throws RequestRefusedException {
+        planBytes += byteCount;
+        SizeLimits.checkLimit("the plan size in bytes", planBytes, SizeLimits.MAX_PLAN_BYTES);
+    }
+
+    private List<InputSplit> listInputs(String glob, String directoryName) throws IOException {
+        List<InputSplit> objects;
+        try {
+            objects =
+                    directoryName.isEmpty()
+                            ? CommittedInputs.expandGlob(store, glob, localInputs, plainDirectories)
+                            : SideFilePlanner.listDirectory(
+                                    store, glob, directoryName, localInputs);
+        } catch (ObjectNotFoundException e) {
+            throw ErrorCode.MISSING_INPUT.createException("input " + glob + ": " + e.getMessage());
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "input " + glob + ": " + e.getMessage());
+        }
+        if (objects.isEmpty()) {
+            throw ErrorCode.MISSING_INPUT.createException("no file matches the input " + glob);
+        }
+        return objects;
+    }
+
+    private byte[] readPrefix(InputSplit split, int byteCount) throws IOException {
+        ObjectInfo object = InputSplits.convertToObject(split);
+        try (InputStream input = store.openRange(object, 0, byteCount)) {
+            return input.readAllBytes();
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.spotline.execution.capture;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.protocol.message.BranchDigests;
+import java.util.List;
+
+/**
+ * Digests what the functions of branches capture. A value that many branches share is read once.
+ * The static fields that they read are compared with the rest of the job, as those of {@code
+ * defineBranch}.
+ */
+public final class BranchValues {
+    private final ValueShapes shapes;
+    private final ValueDigester digester;
+    private final ValueDigester libraryDigester;
+
+    public BranchValues(Class<?> jobClass) {
+        JobClasses classes = new JobClasses(jobClass);
+        shapes = new ValueShapes(classes, false);
+        digester = new ValueDigester(shapes);
+        libraryDigester = new ValueDigester(new ValueShapes(classes, true));
+    }
+
+    /** Returns the digests without {@code plan_digest}. */
+    public BranchDigests.Builder digestValues(List<OperatorFunctions> operators) {
+        long valueDigest = digestFunctions(digester, operators);
+        return BranchDigests.newBuilder()
+                .setValueDigest(valueDigest)
+                .setLibraryDigest(
+                        shapes.hasOmittedFields()
+                                ? digestFunctions(libraryDigester, operators)
+                                : valueDigest);
+    }
+
+    /** Returns whether the two definitions are known to capture different values. */
+    public static boolean differInValues(BranchDigests first, BranchDigests second) {
+        return first.getValueDigest() != second.getValueDigest()
+                && first.getValueDigest() != ValueDigester.UNKNOWN_DIGEST
+                && second.getValueDigest() != ValueDigester.UNKNOWN_DIGEST;
+    }
+
+    /** Returns whether the two definitions are known to capture equal values. */
+    public static boolean haveEqualValues(BranchDigests first, BranchDigests second) {
+        return first.getLibraryDigest() == second.getLibraryDigest()
+                && first.getLibraryDigest() != ValueDigester.UNKNOWN_DIGEST;
+    }
+
+    private static long digestFunctions(ValueDigester digester, List<OperatorFunctions> operators) {
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        for (OperatorFunctions operator : operators) {
+            for (Object function : operator.functions()) {
+                long digest = digester.digestValue(function).value();
+                if (digest == ValueDigester.UNKNOWN_DIGEST) {
+                    return digest;
+                }
+                hash.putLong(digest);
+            }
+        }
+        return hash.getAsLong();
+    }
+}

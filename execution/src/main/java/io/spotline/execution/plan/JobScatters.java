@@ -1,0 +1,173 @@
+package io.spotline.execution.plan;
+
+import io.spotline.execution.capture.BranchValues;
+import io.spotline.protocol.message.BranchDigests;
+import io.spotline.protocol.message.BranchTask;
+import io.spotline.protocol.message.Scatter;
+import io.spotline.protocol.message.StageGraph;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Defines the branches of a job: all of them for its plan, and later each one for its tasks. */
+final class JobScatters {
+    /**
+     * A branch takes about a millisecond to define again, but it can own a table of a shared
+     * dataset.
+     */
+    private static final int MAX_CACHED_BRANCH_COUNT = 8;
+
+    /**
+     * @param isVerified whether the branch is known to capture the values of its submission
+     */
+    record DefinedBranch(BranchPlan plan, boolean isVerified) {}
+
+    private final Graph graph;
+    private final Function<List<Node>, List<PlannedStage>> planStages;
+    private final @Nullable BranchValues values;
+    private final SequencedMap<Integer, DefinedBranch> branchesByIndex =
+            new LinkedHashMap<>(16, 0.75f, true);
+
+    /** {@code values} is null for a job that runs only in this process. */
+    JobScatters(
+            Graph graph,
+            Function<List<Node>, List<PlannedStage>> planStages,
+            @Nullable BranchValues values) {
+        this.graph = graph;
+        this.planStages = planStages;
+        this.values = values;
+    }
+
+    /**
+     * Defines all branches. They are added to {@code stageGraph} when the nodes of the graph are
+     * planned. No branch's code is kept, so this needs little memory per branch.
+     */
+    void defineBranches(StageGraph.Builder stageGraph) {
+        Map<GraphScatter<?, ?>, ScatterTemplates> templatesByScatter = new HashMap<>();
+        // A later scatter decides which datasets of an earlier one are used.
+        for (GraphScatter<?, ?> scatter : graph.getScatters().reversed()) {
+            ScatterTemplates templates = new ScatterTemplates(scatter.getNames().size());
+            templatesByScatter.put(scatter, templates);
+            scatter.removeUnusedSelections(graph.findUsedNodeIndexes());
+            for (int itemIndex = 0; itemIndex < scatter.getNames().size(); itemIndex++) {
+                addBranch(scatter, itemIndex, templates, stageGraph);
+            }
+            graph.setSharedNodes(scatter, templates.listSharedNodeIndexes());
+            scatter.createTemplates =
+                    (stageIndexes, firstIndex) ->
+                            templates.addScatter(stageGraph, stageIndexes, firstIndex);
+        }
+        for (SharedSideFiles.Owner owner : graph.sideFiles.fixSharedFiles()) {
+            addBranch(
+                    owner.scatter(),
+                    owner.itemIndex(),
+                    Objects.requireNonNull(templatesByScatter.get(owner.scatter())),
+                    stageGraph);
+        }
+        templatesByScatter.forEach(
+                (scatter, templates) ->
+                        graph.setSharedNodes(scatter, templates.listSharedNodeIndexes()));
+        stageGraph.addAllSharedSideFiles(graph.sideFiles.listSharedFiles());
+    }
+
+    private void addBranch(
+            GraphScatter<?, ?> scatter,
+            int itemIndex,
+            ScatterTemplates templates,
+            StageGraph.Builder stageGraph) {
+        String name = scatter.getNames().get(itemIndex);
+        BranchPlan plan;
+        try {
+            plan = scatter.planBranch(itemIndex, planStages);
+        } catch (RuntimeException exception) {
+            String problem =
+                    exception instanceof IllegalArgumentException
+                            ? exception.getMessage()
+                            : exception.toString();
+            RuntimeException named =
+                    new IllegalArgumentException(
+                            "In the branch \"%s\": %s".formatted(name, problem), exception);
+            named.setStackTrace(exception.getStackTrace());
+            throw named;
+        }
+        templates.setBranch(itemIndex, name, plan, digestBranch(plan));
+        if (plan.stages().stream().anyMatch(stage -> !stage.content().commandArguments.isEmpty())) {
+            stageGraph.setHasCommands(true);
+        }
+    }
+
+    /** Prepares the graph of a worker for planning, without defining a branch. */
+    void restoreScatters(StageGraph submitted) {
+        graph.sideFiles.restoreSharedFiles(submitted.getSharedSideFilesList());
+        for (int index = submitted.getScattersCount() - 1; index >= 0; index--) {
+            Scatter plan = submitted.getScatters(index);
+            GraphScatter<?, ?> scatter = graph.getScatters().get(index);
+            scatter.removeUnusedSelections(graph.findUsedNodeIndexes());
+            graph.setSharedNodes(scatter, plan.getSharedNodeIndexesList());
+            scatter.createTemplates =
+                    (_, firstIndex) ->
+                            submitted
+                                    .getStagesList()
+                                    .subList(firstIndex, firstIndex + plan.getTemplateCount());
+        }
+    }
+
+    private BranchDigests digestBranch(BranchPlan plan) {
+        return (values == null ? BranchDigests.newBuilder() : values.digestValues(plan.operators()))
+                .setPlanDigest(plan.planDigest())
+                .build();
+    }
+
+    /**
+     * Returns the branch of {@code task}.
+     *
+     * @param hasStartedTask whether a task of the job may have changed an object that branches
+     *     share, such as a cache, so that other values prove nothing
+     * @param releaseTables receives each key that no cached branch has any more
+     * @throws IllegalArgumentException if the branch differs from its submission
+     */
+    synchronized DefinedBranch getBranch(
+            BranchTask task, boolean hasStartedTask, Consumer<Object> releaseTables) {
+        DefinedBranch branch = branchesByIndex.get(task.getBranchIndex());
+        if (branch != null) {
+            return branch;
+        }
+        BranchPlan plan = planBranch(task.getBranchIndex());
+        BranchDigests digests = digestBranch(plan);
+        if (digests.getPlanDigest() != task.getDigests().getPlanDigest()
+                || (!hasStartedTask && BranchValues.differInValues(digests, task.getDigests()))) {
+            throw new IllegalArgumentException(
+                    ("The branch \"%s\" has other operators or captures other values on a worker than at submission."
+                                    + " defineBranch must depend only on its item and on what Job.define has computed, and must have no side effect")
+                            .formatted(task.getName()));
+        }
+        branch = new DefinedBranch(plan, BranchValues.haveEqualValues(digests, task.getDigests()));
+        branchesByIndex.put(task.getBranchIndex(), branch);
+        if (branchesByIndex.size() > MAX_CACHED_BRANCH_COUNT) {
+            branchesByIndex.pollFirstEntry().getValue().plan().keys().stream()
+                    .filter(
+                            key ->
+                                    branchesByIndex.values().stream()
+                                            .noneMatch(other -> other.plan().keys().contains(key)))
+                    .forEach(releaseTables);
+        }
+        return branch;
+    }
+
+    private BranchPlan planBranch(int branchIndex) {
+        int itemIndex = branchIndex;
+        for (GraphScatter<?, ?> scatter : graph.getScatters()) {
+            if (itemIndex < scatter.getNames().size()) {
+                return scatter.planBranch(itemIndex, planStages);
+            }
+            itemIndex -= scatter.getNames().size();
+        }
+        throw new IllegalArgumentException("branchIndex=" + branchIndex + " is out of range");
+    }
+}

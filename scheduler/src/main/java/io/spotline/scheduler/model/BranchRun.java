@@ -1,0 +1,64 @@
+package io.spotline.scheduler.model;
+
+import io.spotline.protocol.message.Branch;
+import io.spotline.protocol.message.SourceTask;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** The state of one branch, from its start. Only {@link JobBranches} changes it. */
+public final class BranchRun {
+    public enum State {
+        RUNNING,
+        COMPLETED
+    }
+
+    public final ScatterRun scatter;
+
+    /** Into {@code StageGraph.branches}. */
+    public final int index;
+
+    public final String name;
+
+    /** The number of the job's branches that were started before this one. */
+    final int startRank;
+
+    /** The estimated uncompressed size of its sources. */
+    final long sourceBytes;
+
+    final List<StageRun> stages = new ArrayList<>();
+    State state = State.RUNNING;
+    int completedStageCount;
+    int rejectedRecordCount;
+
+    /** The largest stored size of the stages that were in use at one time. */
+    long peakBytes;
+
+    BranchRun(ScatterRun scatter, int index, Branch plan, int startRank) {
+        this.scatter = scatter;
+        this.index = index;
+        this.startRank = startRank;
+        name = plan.getName();
+        sourceBytes = estimateSourceBytes(plan);
+    }
+
+    static long estimateSourceBytes(Branch plan) {
+        return plan.getSourcesList().stream()
+                .flatMap(source -> source.getTasksList().stream())
+                .mapToLong(SourceTask::getEstimatedBytes)
+                .sum();
+    }
+
+    public State getState() {
+        return state;
+    }
+
+    /** Returns the stages in topological order. */
+    public List<StageRun> getStages() {
+        return Collections.unmodifiableList(stages);
+    }
+
+    public int getRejectedRecordCount() {
+        return rejectedRecordCount;
+    }
+}

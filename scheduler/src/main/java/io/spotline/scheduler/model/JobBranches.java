@@ -1,0 +1,210 @@
+package io.spotline.scheduler.model;
+
+import io.spotline.plan.BranchPlans;
+import io.spotline.plan.ConditionalStages;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageGraph;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The branches of one job. A branch has stages only once it has started. */
+public final class JobBranches {
+    public final BranchPlans plans;
+    private final JobRun job;
+    private final StageGraph graph;
+    private final List<ScatterRun> scatters = new ArrayList<>();
+    private final @Nullable BranchRun[] branchesByIndex;
+    private final List<BranchRun> startedBranches = new ArrayList<>();
+    private final Set<BranchRun> runningBranches = new LinkedHashSet<>();
+    private final List<BranchRun> endedBranches = new ArrayList<>();
+
+    JobBranches(JobRun job, List<StageRun> planStages) {
+        this.job = job;
+        graph = job.submission.getGraph();
+        plans = new BranchPlans(graph);
+        branchesByIndex = new BranchRun[graph.getBranchesCount()];
+        for (int index = 0; index < graph.getScattersCount(); index++) {
+            scatters.add(new ScatterRun(graph, index, planStages));
+        }
+    }
+
+    public List<ScatterRun> getScatters() {
+        return Collections.unmodifiableList(scatters);
+    }
+
+    public List<BranchRun> getStartedBranches() {
+        return Collections.unmodifiableList(startedBranches);
+    }
+
+    public Set<BranchRun> getRunningBranches() {
+        return Collections.unmodifiableSet(runningBranches);
+    }
+
+    /** Returns the branches that have ended, in that order. */
+    public List<BranchRun> getEndedBranches() {
+        return Collections.unmodifiableList(endedBranches);
+    }
+
+    public int getPendingCount() {
+        return branchesByIndex.length - startedBranches.size();
+    }
+
+    /** Returns the number of the branches' stages that run whatever the size of their tables. */
+    int countUnconditionalStages() {
+        int[] countsByShape =
+                graph.getBranchShapesList().stream()
+                        .mapToInt(
+                                shape ->
+                                        (int)
+                                                shape.getStagesList().stream()
+                                                        .filter(
+                                                                stage ->
+                                                                        !ConditionalStages
+                                                                                .endsInCondition(
+                                                                                        stage
+                                                                                                .getInputsList()))
+                                                        .count())
+                        .toArray();
+        return graph.getBranchesList().stream()
+                .mapToInt(branch -> countsByShape[branch.getShapeIndex()])
+                .sum();
+    }
+
+    /** Returns null unless the branch of the stage has started. */
+    @Nullable StageRun findStage(int stageIndex) {
+        BranchRun branch = branchesByIndex[plans.findBranchIndex(stageIndex)];
+        return branch == null
+                ? null
+                : branch.stages.get(stageIndex - plans.getFirstStageIndex(branch.index));
+    }
+
+    /** Starts the pending branch of {@code scatter} with the most input. There must be one. */
+    public void startNextBranch(ScatterRun scatter) {
+        while (branchesByIndex[scatter.pendingIndexes.element()] != null) {
+            scatter.pendingIndexes.remove();
+        }
+        startBranch(scatter.pendingIndexes.remove());
+    }
+
+    /** Returns the branch, and creates its stages unless it has started. */
+    public BranchRun startBranch(int branchIndex) {
+        BranchRun branch = branchesByIndex[branchIndex];
+        if (branch != null) {
+            return branch;
+        }
+        ScatterRun scatter = scatters.get(plans.getScatterIndex(branchIndex));
+        branch =
+                new BranchRun(
+                        scatter,
+                        branchIndex,
+                        graph.getBranches(branchIndex),
+                        startedBranches.size());
+        branchesByIndex[branchIndex] = branch;
+        startedBranches.add(branch);
+        runningBranches.add(branch);
+        scatter.startedCount++;
+        scatter.runningCount++;
+        scatter.runningSourceBytes += branch.sourceBytes;
+        for (Stage plan : plans.createStages(branchIndex)) {
+            int stageIndex = plans.getFirstStageIndex(branchIndex) + branch.stages.size();
+            StageRun stage =
+                    new StageRun(
+                            job.stages.get(plans.findTemplateIndex(stageIndex)),
+                            branch,
+                            stageIndex,
+                            plan);
+            job.connectStage(stage, job.stages::get);
+            branch.stages.add(stage);
+            scatter.unresolvedSlotCount += countInitialSlots(stage);
+        }
+        for (StageRun gatherStage : scatter.gatherStages) {
+            // A conditional stage can be skipped before the branches end.
+            if (!gatherStage.isCompleted()) {
+                gatherStage.connectGatheredInput(
+                        job.stages.get(
+                                plans.findGatheredStageIndex(
+                                        branchIndex, gatherStage.plan.getGather())));
+            }
+        }
+        job.updateDepths(branch.stages);
+        completeIfFinished(branch);
+        return branch;
+    }
+
+    /**
+     * Returns the slots that {@code stage} needs at once, if no stage of its branch precedes it.
+     */
+    private static long countInitialSlots(StageRun stage) {
+        boolean isInitial =
+                !ConditionalStages.isConditional(stage.plan)
+                        && stage.inputs.stream().allMatch(input -> input.branch == null);
+        return isInitial
+                ? (long) stage.demand.coreCount()
+                        * Math.max(1, stage.plan.getSource().getTasksCount())
+                : 0;
+    }
+
+    /** Call before {@code stage} gets its tasks. */
+    void recordResolution(StageRun stage) {
+        if (stage.branch != null) {
+            stage.branch.scatter.unresolvedSlotCount -= countInitialSlots(stage);
+        }
+    }
+
+    /**
+     * Call when {@code stage} has completed or is skipped, while its inputs still count as in use.
+     */
+    public void recordCompletion(StageRun stage) {
+        BranchRun branch = stage.branch;
+        if (branch != null) {
+            branch.completedStageCount++;
+            branch.peakBytes =
+                    Math.max(
+                            branch.peakBytes,
+                            branch.stages.stream()
+                                    .filter(StageRun::isFrontier)
+                                    .mapToLong(other -> other.results.storedBytes)
+                                    .sum());
+            completeIfFinished(branch);
+        }
+    }
+
+    private void completeIfFinished(BranchRun branch) {
+        if (branch.completedStageCount < branch.stages.size()) {
+            return;
+        }
+        branch.state = BranchRun.State.COMPLETED;
+        job.rejectedRecordCount += branch.rejectedRecordCount;
+        ScatterRun scatter = branch.scatter;
+        scatter.completedCount++;
+        scatter.completedSourceBytes += branch.sourceBytes;
+        scatter.completedPeakBytes += branch.peakBytes;
+        for (StageRun stage : branch.stages) {
+            scatter.completedComputeMicros += stage.results.computeMicros;
+            scatter.gatheredBytes += stage.isGathered() ? stage.results.storedBytes : 0;
+        }
+        endBranch(branch);
+    }
+
+    private void endBranch(BranchRun branch) {
+        runningBranches.remove(branch);
+        endedBranches.add(branch);
+        branch.stages.forEach(job.heavyStages::remove);
+        ScatterRun scatter = branch.scatter;
+        scatter.runningCount--;
+        scatter.runningSourceBytes -= branch.sourceBytes;
+        if (scatter.hasEnded()) {
+            job.advancedStages.addAll(scatter.gatherStages);
+        }
+    }
+
+    /** Returns whether {@code stage} gathers a dataset of branches of which some have not ended. */
+    public boolean isAwaitedBy(StageRun stage) {
+        return stage.plan.hasGather()
+                && !scatters.get(stage.plan.getGather().getScatterIndex()).hasEnded();
+    }
+}

@@ -1,0 +1,134 @@
+package io.spotline.scheduler.model;
+
+import io.spotline.plan.BranchPlans;
+import io.spotline.protocol.message.Scatter;
+import io.spotline.protocol.message.StageGraph;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Sums over the branches of one scatter. Only {@link JobBranches} changes them. */
+public final class ScatterRun {
+    /** Until a branch has completed, its input and its output are assumed to be stored together. */
+    private static final double INITIAL_PEAK_FACTOR = 2;
+
+    /** Counts for each branch, so that the size of one without sources can be estimated too. */
+    private static final long BASE_SOURCE_BYTES = 1 << 20;
+
+    public final List<StageRun> templateStages;
+    public final List<StageRun> sharedStages;
+
+    /** The stages that gather a dataset of the branches. */
+    public final List<StageRun> gatherStages;
+
+    final int firstBranchIndex;
+    final int branchCount;
+
+    /** The indexes of the branches that may not have started, those with the most input first. */
+    final Deque<Integer> pendingIndexes;
+
+    int startedCount;
+    int runningCount;
+    int completedCount;
+
+    /** The slots for the first stages of the running branches, until those are resolved. */
+    long unresolvedSlotCount;
+
+    long runningSourceBytes;
+    long completedSourceBytes;
+    long completedPeakBytes;
+    long completedComputeMicros;
+    final long totalSourceBytes;
+
+    /** The stored size of the gathered datasets of the completed branches. */
+    long gatheredBytes;
+
+    ScatterRun(StageGraph graph, int scatterIndex, List<StageRun> stages) {
+        Scatter plan = graph.getScatters(scatterIndex);
+        templateStages =
+                stages.subList(
+                        plan.getFirstTemplateIndex(),
+                        plan.getFirstTemplateIndex() + plan.getTemplateCount());
+        sharedStages = plan.getSharedStageIndexesList().stream().map(stages::get).toList();
+        gatherStages =
+                stages.stream()
+                        .filter(
+                                stage ->
+                                        stage.plan.hasGather()
+                                                && stage.plan.getGather().getScatterIndex()
+                                                        == scatterIndex)
+                        .toList();
+        firstBranchIndex = BranchPlans.findFirstBranchIndex(graph, scatterIndex);
+        branchCount = plan.getBranchCount();
+        long[] sourceBytes =
+                graph
+                        .getBranchesList()
+                        .subList(firstBranchIndex, firstBranchIndex + branchCount)
+                        .stream()
+                        .mapToLong(BranchRun::estimateSourceBytes)
+                        .toArray();
+        totalSourceBytes = Arrays.stream(sourceBytes).sum();
+        pendingIndexes =
+                IntStream.range(firstBranchIndex, firstBranchIndex + branchCount)
+                        .boxed()
+                        .sorted(
+                                Comparator.comparingLong(
+                                        index -> -sourceBytes[index - firstBranchIndex]))
+                        .collect(Collectors.toCollection(ArrayDeque::new));
+    }
+
+    public boolean hasPendingBranches() {
+        return startedCount < branchCount;
+    }
+
+    public boolean hasEnded() {
+        return !hasPendingBranches() && runningCount == 0;
+    }
+
+    public int getRunningCount() {
+        return runningCount;
+    }
+
+    public long getUnresolvedSlotCount() {
+        return unresolvedSlotCount;
+    }
+
+    /** Returns the size of the gathered datasets that wait for their readers. */
+    public long getWaitingBytes() {
+        return gatherStages.stream().allMatch(StageRun::isCompleted) ? 0 : gatheredBytes;
+    }
+
+    /**
+     * Returns the disk space for one copy of the running branches, and of {@code addedCount} more.
+     */
+    public double estimatePeakBytes(int addedCount) {
+        double addedBytes =
+                (double) addedCount
+                        * (totalSourceBytes - completedSourceBytes - runningSourceBytes)
+                        / Math.max(1, branchCount - startedCount);
+        double peakFactor =
+                completedCount == 0
+                        ? INITIAL_PEAK_FACTOR
+                        : completedPeakBytes
+                                / weighBranches((double) completedSourceBytes, completedCount);
+        return peakFactor
+                * weighBranches(runningSourceBytes + addedBytes, runningCount + addedCount);
+    }
+
+    /** Returns the slot time of all branches, from that of the completed ones; 0 without any. */
+    public double estimateComputeMicros() {
+        return completedCount == 0
+                ? 0
+                : completedComputeMicros
+                        * weighBranches((double) totalSourceBytes, branchCount)
+                        / weighBranches((double) completedSourceBytes, completedCount);
+    }
+
+    private static double weighBranches(double sourceBytes, int branchCount) {
+        return sourceBytes + (double) BASE_SOURCE_BYTES * branchCount;
+    }
+}

@@ -1,0 +1,110 @@
+package io.spotline.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.execution.local.LocalRunner;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.storage.output.OutputReader;
+import io.spotline.system.jobs.SampleBranchesJob;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BranchesIT {
+    @TempDir private Path directory;
+
+    /**
+     * Writes the input of {@code samples}, and returns the arguments of a {@link
+     * SampleBranchesJob}.
+     */
+    private Map<String, String> createArguments(List<String> samples) throws IOException {
+        Path input = Files.createDirectories(directory.resolve("input"));
+        Files.writeString(input.resolve("reference.txt"), "reference\n");
+        for (String sample : samples) {
+            Files.writeString(
+                    input.resolve(sample + ".txt"),
+                    LongStream.range(0, 100 + Math.floorMod(sample.hashCode(), 100))
+                            .mapToObj(number -> number == 3 ? "\n" : number + "\n")
+                            .collect(Collectors.joining()));
+        }
+        return Map.of("input", input.toString(), "samples", String.join(",", samples));
+    }
+
+    private Map<String, String> runLocally(Map<String, String> jobArguments) throws Exception {
+        Map<String, String> arguments = new HashMap<>(jobArguments);
+        arguments.put("control", Files.createTempDirectory(directory, "control").toString());
+        Path output = Files.createTempDirectory(directory, "local");
+        LocalRunner.runJob(new SampleBranchesJob(), arguments, output);
+        return readFiles(output);
+    }
+
+    private Map<String, String> downloadFiles(TestCluster cluster) throws IOException {
+        Path output = Files.createTempDirectory(directory, "download");
+        new OutputReader(cluster.store).downloadOutput(TestCluster.OUTPUT_URI, output);
+        return readFiles(output);
+    }
+
+    private static Map<String, String> readFiles(Path output) throws IOException {
+        Map<String, String> textsByPath = new TreeMap<>();
+        try (Stream<Path> files = Files.walk(output)) {
+            for (Path file :
+                    files.filter(Files::isRegularFile)
+                            .filter(file -> !file.getParent().equals(output))
+                            .toList()) {
+                textsByPath.put(output.relativize(file).toString(), Files.readString(file));
+            }
+        }
+        return textsByPath;
+    }
+
+    @Test
+    void givesOutputOfLocalRunnerAfterLossOfLeaderAndAllWorkers() throws Exception {
+        List<String> samples = List.of("s1", "gated", "s22", "s333", "s4", "s5");
+        Map<String, String> arguments = createArguments(samples);
+        try (TestCluster cluster = new TestCluster(directory, "branches")) {
+            cluster.holdStage(0);
+            cluster.holdStage(1);
+            String jobId =
+                    cluster.submitJob(
+                            SampleBranchesJob.class, arguments, TestCluster.OUTPUT_URI, "adaptive");
+            cluster.awaitReport(
+                    jobId,
+                    "no branch waits for the gated one",
+                    job -> job.getBranchCounts().getCompletedCount() == samples.size() - 1);
+            cluster.revokeLeader(TestCluster.listWorkerNames());
+            cluster.startWorkers();
+            cluster.releaseStage(0);
+            cluster.awaitStageStart(1);
+            cluster.revokeWorkers();
+            cluster.startWorkers();
+            cluster.releaseStage(1);
+
+            JobReport report = cluster.awaitState(jobId, JobStates.COMPLETED);
+            assertThat(downloadFiles(cluster))
+                    .isEqualTo(runLocally(arguments))
+                    .containsKeys("rows/gated.tsv", "sums/s1/part-00000.tsv");
+            assertThat(report.getRejectedRecordCount()).isEqualTo(samples.size());
+            assertThat(report.getStagesList())
+                    .filteredOn(stage -> stage.getSourceBytes() > 100)
+                    .singleElement()
+                    .satisfies(
+                            stage -> {
+                                assertThat(stage.getBranchCounts().getCompletedCount())
+                                        .isEqualTo(samples.size());
+                                assertThat(stage.getCountersMap())
+                                        .isEqualTo(report.getCountersMap())
+                                        .isNotEmpty();
+                            });
+        }
+    }
+}
