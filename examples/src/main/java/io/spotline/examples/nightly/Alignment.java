@@ -44,14 +44,22 @@ final class Alignment {
     private Alignment() {}
 
     static Dataset<PlacedPair> placeReads(
-            KeyedDataset<Long, ReadPair> pairs, Dataset<Hit> hits, KeyedDataset<Long, Tile> tiles) {
+            KeyedDataset<Long, ReadPair> pairs,
+            Dataset<Hit> hits,
+            KeyedDataset<Long, Tile> tiles,
+            Weight weight) {
         return pairs.coGroup(
                         hits.keyByLong(Hit::pair),
                         CandidatePair.class,
-                        (_, reads, pairHits, output) -> chooseCandidates(reads, pairHits, output))
+                        weight.wrapCoGroup(
+                                (_, reads, pairHits, output) ->
+                                        chooseCandidates(reads, pairHits, output)))
                 .named("11-13 candidate_reads")
                 .flatMapWithLookup(
-                        tiles, Alignment::emitTileIndexes, PlacedPair.class, Alignment::placePair)
+                        tiles,
+                        Alignment::emitTileIndexes,
+                        PlacedPair.class,
+                        weight.wrapLookup(Alignment::placePair))
                 .named("14-15 placements");
     }
 

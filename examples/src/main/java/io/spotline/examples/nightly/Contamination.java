@@ -16,13 +16,14 @@ final class Contamination {
 
     private Contamination() {}
 
-    static Dataset<ForeignKmer> findForeignKmers(Dataset<PlacedPair> pairs) {
+    static Dataset<ForeignKmer> findForeignKmers(Dataset<PlacedPair> pairs, Weight weight) {
         return pairs.flatMap(
                         SampleKmer.class,
-                        (pair, output) -> {
-                            emitUnplacedKmers(pair.pair(), pair.firstMate(), output);
-                            emitUnplacedKmers(pair.pair(), pair.secondMate(), output);
-                        })
+                        weight.wrapFlatMap(
+                                (pair, output) -> {
+                                    emitUnplacedKmers(pair.pair(), pair.firstMate(), output);
+                                    emitUnplacedKmers(pair.pair(), pair.secondMate(), output);
+                                }))
                 .named("16-17 unplaced_kmers")
                 .keyByLong(SampleKmer::key)
                 .countByKey(

@@ -29,15 +29,18 @@ final class Coverage {
     private Coverage() {}
 
     static void writeCoverage(
-            Dataset<UniqueFragment> fragments, KeyedDataset<Long, SampleTotals> totals) {
+            Dataset<UniqueFragment> fragments,
+            KeyedDataset<Long, SampleTotals> totals,
+            Weight weight) {
         fragments
                 .flatMap(
                         WindowCoverage.class,
-                        (fragment, output) -> {
-                            PlacedPair reads = fragment.reads();
-                            emitWindows(reads.pair(), reads.firstMate(), output);
-                            emitWindows(reads.pair(), reads.secondMate(), output);
-                        })
+                        weight.wrapFlatMap(
+                                (fragment, output) -> {
+                                    PlacedPair reads = fragment.reads();
+                                    emitWindows(reads.pair(), reads.firstMate(), output);
+                                    emitWindows(reads.pair(), reads.secondMate(), output);
+                                }))
                 .named("39 read_windows")
                 .keyByLong(WindowCoverage::key)
                 .reduceByKey(WindowCoverage::addCoverage)

@@ -68,11 +68,14 @@ final class Fragments {
      * so the aggregations by locus that follow combine most rows before their shuffles.
      */
     static Dataset<UniqueFragment> markDuplicates(
-            Dataset<PlacedPair> pairs, KeyedDataset<Long, SampleTotals> totals) {
-        return pairs.flatMapWithLookup(totals, PlacedPair.class, Fragments::emitProperFragment)
+            Dataset<PlacedPair> pairs, KeyedDataset<Long, SampleTotals> totals, Weight weight) {
+        return pairs.flatMapWithLookup(
+                        totals, PlacedPair.class, weight.wrapLookup(Fragments::emitProperFragment))
                 .named("21 proper_fragments")
                 .keyByLong(Fragments::getSampleTile)
-                .groupByKey(UniqueFragment.class, (_, group, output) -> emitUnique(group, output))
+                .groupByKey(
+                        UniqueFragment.class,
+                        weight.wrapGroup((_, group, output) -> emitUnique(group, output)))
                 .named("22-23 unique_fragments");
     }
 

@@ -56,20 +56,20 @@ final class Genotyping {
     private Genotyping() {}
 
     static Dataset<ObservedFragment> observeSites(
-            Dataset<UniqueFragment> fragments, KeyedDataset<Long, TileSites> sites) {
+            Dataset<UniqueFragment> fragments, KeyedDataset<Long, TileSites> sites, Weight weight) {
         return fragments
                 .flatMapWithLookup(
                         sites,
                         Genotyping::emitSiteKeys,
                         ObservedFragment.class,
-                        Genotyping::observeFragment)
+                        weight.wrapLookup(Genotyping::observeFragment))
                 .named("30 observations");
     }
 
     /** Omits genotype 0, which no later stage uses. */
-    static Dataset<Genotype> callGenotypes(Dataset<ObservedFragment> fragments) {
+    static Dataset<Genotype> callGenotypes(Dataset<ObservedFragment> fragments, Weight weight) {
         return fragments
-                .flatMap(Observation.class, Genotyping::emitObservations)
+                .flatMap(Observation.class, weight.wrapFlatMap(Genotyping::emitObservations))
                 .named("31 pileups")
                 .keyByLong(Observation::siteKey)
                 .aggregateByKey(

@@ -31,9 +31,12 @@ final class Metrics {
             Dataset<ForeignKmer> foreignKmers,
             Dataset<CycleCount> noisyCycles,
             Dataset<Genotype> genotypes,
-            Dataset<Link> phases) {
-        return totals.flatMap(Metric.class, Metrics::emitTotals)
-                .union(foreignKmers.flatMap(Metric.class, Metrics::emitForeignKmer))
+            Dataset<Link> phases,
+            Weight weight) {
+        return totals.flatMap(Metric.class, weight.wrapFlatMap(Metrics::emitTotals))
+                .union(
+                        foreignKmers.flatMap(
+                                Metric.class, weight.wrapFlatMap(Metrics::emitForeignKmer)))
                 .union(noisyCycles.map(Metric.class, Metrics::countNoisyCycle))
                 .union(genotypes.map(Metric.class, Metrics::countGenotype))
                 .union(phases.map(Metric.class, Metrics::countPhase))

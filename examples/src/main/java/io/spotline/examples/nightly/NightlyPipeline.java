@@ -24,7 +24,8 @@ import io.spotline.examples.nightly.SiteDiscovery.Mismatch;
  * The 45 stages of docs/nightly-pipeline.md. The argument {@code input} is the directory or URI
  * that {@link GenerateReads} wrote or, with {@code layout=parts}, the output of {@link
  * GenerateReadsJob}. The outputs are {@code fragments}, {@code coverage}, {@code variants} and
- * {@code metrics}. The optional {@code broadcast_limit_bytes} replaces the default broadcast limit.
+ * {@code metrics}. The optional {@code broadcast_limit_bytes} replaces the default broadcast limit,
+ * and {@code rounds} or {@code wait_us} adds a {@link Weight}.
  */
 public final class NightlyPipeline implements Job {
     @Override
@@ -35,43 +36,49 @@ public final class NightlyPipeline implements Job {
                     Arguments.parseLong("broadcast_limit_bytes", broadcastLimit));
         }
 
+        Weight weight = Weight.readArguments(pipeline);
+
         // 1 to 5.
         Inputs inputs = Inputs.readInputs(pipeline);
         KeyedDataset<Long, Tile> tiles = inputs.tiles().keyByLong(Tile::getIndex);
         KeyedDataset<Long, Sample> samples = inputs.samples().keyByLong(Sample::id).broadcast();
         KeyedDataset<Long, ReadPair> pairs =
-                Pairing.findUniquePairs(inputs.reads()).keyByLong(ReadPair::pair);
+                Pairing.findUniquePairs(inputs.reads(), weight).keyByLong(ReadPair::pair);
 
         // 6 to 18.
-        Dataset<Hit> hits = Seeding.findHits(pairs.getValues(), inputs.tiles());
-        Dataset<PlacedPair> placedPairs = Alignment.placeReads(pairs, hits, tiles);
-        Dataset<ForeignKmer> foreignKmers = Contamination.findForeignKmers(placedPairs);
+        Dataset<Hit> hits = Seeding.findHits(pairs.getValues(), inputs.tiles(), weight);
+        Dataset<PlacedPair> placedPairs = Alignment.placeReads(pairs, hits, tiles, weight);
+        Dataset<ForeignKmer> foreignKmers = Contamination.findForeignKmers(placedPairs, weight);
 
         // 19 to 23.
         Dataset<SampleTotals> totals = Fragments.computeSampleTotals(placedPairs);
         KeyedDataset<Long, SampleTotals> totalsBySample = totals.keyByLong(SampleTotals::sample);
-        Dataset<UniqueFragment> fragments = Fragments.markDuplicates(placedPairs, totalsBySample);
+        Dataset<UniqueFragment> fragments =
+                Fragments.markDuplicates(placedPairs, totalsBySample, weight);
 
         // 24 to 31.
-        Dataset<Mismatch> mismatches = SiteDiscovery.findMismatches(fragments, tiles);
+        Dataset<Mismatch> mismatches = SiteDiscovery.findMismatches(fragments, tiles, weight);
         Dataset<CycleCount> noisyCycles =
-                SiteDiscovery.findNoisyCycles(mismatches, inputs.knownSites());
+                SiteDiscovery.findNoisyCycles(mismatches, inputs.knownSites(), weight);
         Dataset<ObservedFragment> observedFragments =
                 Genotyping.observeSites(
-                        fragments, SiteDiscovery.findSites(mismatches, noisyCycles));
-        Dataset<Genotype> genotypes = Genotyping.callGenotypes(observedFragments);
+                        fragments,
+                        SiteDiscovery.findSites(mismatches, noisyCycles, weight),
+                        weight);
+        Dataset<Genotype> genotypes = Genotyping.callGenotypes(observedFragments, weight);
 
         // 32 to 38.
         Dataset<HetFragment> hetFragments =
-                Phasing.selectHetObservations(observedFragments, genotypes);
-        Dataset<Link> phases = Phasing.choosePhases(hetFragments);
-        Phasing.writeFragments(hetFragments, phases);
+                Phasing.selectHetObservations(observedFragments, genotypes, weight);
+        Dataset<Link> phases = Phasing.choosePhases(hetFragments, weight);
+        Phasing.writeFragments(hetFragments, phases, weight);
 
         // 39 to 45.
-        Coverage.writeCoverage(fragments, totalsBySample);
-        Variants.writeVariants(genotypes, inputs, samples);
+        Coverage.writeCoverage(fragments, totalsBySample, weight);
+        Variants.writeVariants(genotypes, inputs, samples, weight);
         Metrics.writeMetrics(
-                Metrics.computeMetrics(totals, foreignKmers, noisyCycles, genotypes, phases),
+                Metrics.computeMetrics(
+                        totals, foreignKmers, noisyCycles, genotypes, phases, weight),
                 samples);
     }
 }

@@ -45,12 +45,14 @@ final class Pairing {
 
     private Pairing() {}
 
-    static Dataset<ReadPair> findUniquePairs(Dataset<Read> reads) {
+    static Dataset<ReadPair> findUniquePairs(Dataset<Read> reads, Weight weight) {
         return reads.keyByLong(Read::pair)
-                .groupByKey(ReadPair.class, Pairing::joinMates)
+                .groupByKey(ReadPair.class, weight.wrapGroup(Pairing::joinMates))
                 .named("3 pairs")
                 .keyByLong(ReadPair::hashPrefixes)
-                .groupByKey(ReadPair.class, (_, pairs, output) -> emitBestPairs(pairs, output))
+                .groupByKey(
+                        ReadPair.class,
+                        weight.wrapGroup((_, pairs, output) -> emitBestPairs(pairs, output)))
                 .named("4-5 unique_pairs");
     }
 

@@ -63,7 +63,7 @@ final class Phasing {
     private Phasing() {}
 
     static Dataset<HetFragment> selectHetObservations(
-            Dataset<ObservedFragment> fragments, Dataset<Genotype> genotypes) {
+            Dataset<ObservedFragment> fragments, Dataset<Genotype> genotypes, Weight weight) {
         KeyedDataset<Long, TileSites> hetAlts =
                 SiteTable.buildTable(
                         "heterozygous_sites",
@@ -72,24 +72,25 @@ final class Phasing {
                                 new Site(
                                         genotype.locus(),
                                         genotype.sample(),
-                                        genotype.alt().getCode()));
+                                        genotype.alt().getCode()),
+                        weight);
         return fragments
                 .flatMapWithLookup(
                         hetAlts,
                         Phasing::emitObservationKeys,
                         HetFragment.class,
-                        Phasing::selectAlleles)
+                        weight.wrapLookup(Phasing::selectAlleles))
                 .named("32 het_observations");
     }
 
-    static Dataset<Link> choosePhases(Dataset<HetFragment> fragments) {
+    static Dataset<Link> choosePhases(Dataset<HetFragment> fragments, Weight weight) {
         // The longer span has the lower anchor.
         Comparator<Link> strongestFirst =
                 Comparator.<Link>comparingInt(link -> Math.abs(link.score()))
                         .thenComparingInt(Link::span)
                         .reversed();
         return fragments
-                .flatMap(Link.class, Phasing::emitSitePairs)
+                .flatMap(Link.class, weight.wrapFlatMap(Phasing::emitSitePairs))
                 .named("33 site_pairs")
                 .keyByLong(Link::getKey)
                 .reduceByKey(Link::addScore)
@@ -100,13 +101,14 @@ final class Phasing {
                 .named("35 phases");
     }
 
-    static void writeFragments(Dataset<HetFragment> fragments, Dataset<Link> phases) {
+    static void writeFragments(
+            Dataset<HetFragment> fragments, Dataset<Link> phases, Weight weight) {
         fragments
                 .flatMapWithLookup(
-                        SiteTable.buildTable("phased_sites", phases, Link::createSite),
+                        SiteTable.buildTable("phased_sites", phases, Link::createSite, weight),
                         Phasing::emitAlleleKeys,
                         TaggedFragment.class,
-                        Phasing::tagFragment)
+                        weight.wrapLookup(Phasing::tagFragment))
                 .named("36-37 tagged_fragments")
                 .sortByLong(fragment -> fragment.summary().getSortKey())
                 .named("38 fragments")

@@ -35,18 +35,20 @@ final class Seeding {
 
     private Seeding() {}
 
-    static Dataset<Hit> findHits(Dataset<ReadPair> pairs, Dataset<Tile> tiles) {
+    static Dataset<Hit> findHits(Dataset<ReadPair> pairs, Dataset<Tile> tiles, Weight weight) {
         Dataset<ReferenceKmer> referenceKmers =
-                tiles.flatMap(ReferenceKmer.class, Seeding::emitReferenceKmers)
+                tiles.flatMap(ReferenceKmer.class, weight.wrapFlatMap(Seeding::emitReferenceKmers))
                         .named("6 reference_kmers");
-        Dataset<Seed> seeds = pairs.flatMap(Seed.class, Seeding::emitSeeds).named("9 seeds");
+        Dataset<Seed> seeds =
+                pairs.flatMap(Seed.class, weight.wrapFlatMap(Seeding::emitSeeds)).named("9 seeds");
         return referenceKmers
                 .keyByLong(ReferenceKmer::kmer)
                 .coGroup(
                         seeds.keyByLong(Seed::getKmer),
                         Hit.class,
-                        (_, occurrences, kmerSeeds, output) ->
-                                emitHits(occurrences, kmerSeeds, output))
+                        weight.wrapCoGroup(
+                                (_, occurrences, kmerSeeds, output) ->
+                                        emitHits(occurrences, kmerSeeds, output)))
                 .named("7-8 seed_index, 10 hits");
     }
 

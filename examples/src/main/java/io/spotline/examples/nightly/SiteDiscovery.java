@@ -47,22 +47,25 @@ final class SiteDiscovery {
     }
 
     static Dataset<Mismatch> findMismatches(
-            Dataset<UniqueFragment> fragments, KeyedDataset<Long, Tile> tiles) {
+            Dataset<UniqueFragment> fragments, KeyedDataset<Long, Tile> tiles, Weight weight) {
         return fragments
                 .flatMapWithLookup(
                         tiles,
                         SiteDiscovery::emitReferenceTileIndexes,
                         Mismatch.class,
-                        (fragment, table, output) -> {
-                            PlacedPair reads = fragment.reads();
-                            emitMismatches(reads.pair(), 0, reads.firstMate(), table, output);
-                            emitMismatches(reads.pair(), 1, reads.secondMate(), table, output);
-                        })
+                        weight.wrapLookup(
+                                (fragment, table, output) -> {
+                                    PlacedPair reads = fragment.reads();
+                                    emitMismatches(
+                                            reads.pair(), 0, reads.firstMate(), table, output);
+                                    emitMismatches(
+                                            reads.pair(), 1, reads.secondMate(), table, output);
+                                }))
                 .named("24 mismatches");
     }
 
     static Dataset<CycleCount> findNoisyCycles(
-            Dataset<Mismatch> mismatches, Dataset<KnownSite> knownSites) {
+            Dataset<Mismatch> mismatches, Dataset<KnownSite> knownSites, Weight weight) {
         KeyedDataset<Long, TileSites> knownAlts =
                 SiteTable.buildTable(
                         "known_alleles",
@@ -71,26 +74,28 @@ final class SiteDiscovery {
                                 new Site(
                                         site.getLocus(),
                                         SiteTable.ALL_SAMPLES,
-                                        site.alt().getCode()));
+                                        site.alt().getCode()),
+                        weight);
         return mismatches
                 .flatMapWithLookup(
                         knownAlts,
                         (mismatch, keys) -> SiteTable.emitKey(mismatch.allele() >> 4, keys),
                         Mismatch.class,
-                        SiteDiscovery::emitIfNovel)
+                        weight.wrapLookup(SiteDiscovery::emitIfNovel))
                 .named("25 novel_mismatches")
                 .keyByLong(Mismatch::cycleKey)
                 .countByKey(CycleCount.class, CycleCount::new)
                 .named("26 cycle_counts")
                 .keyByLong(cycle -> cycle.cycleKey() >> 8)
                 .groupByKey(
-                        CycleCount.class, (_, cycles, output) -> emitNoisyCycles(cycles, output))
+                        CycleCount.class,
+                        weight.wrapGroup((_, cycles, output) -> emitNoisyCycles(cycles, output)))
                 .named("26 noisy_cycles");
     }
 
     /** Returns a {@link SiteTable} whose values are the reference codes. */
     static KeyedDataset<Long, TileSites> findSites(
-            Dataset<Mismatch> mismatches, Dataset<CycleCount> noisyCycles) {
+            Dataset<Mismatch> mismatches, Dataset<CycleCount> noisyCycles, Weight weight) {
         Dataset<Allele> alleles =
                 mismatches
                         .keyByLong(Mismatch::cycleKey)
@@ -111,7 +116,8 @@ final class SiteDiscovery {
         return SiteTable.buildTable(
                 "29 sites",
                 alleles,
-                row -> new Site(row.allele() >> 4, SiteTable.ALL_SAMPLES, row.allele() >> 2 & 3));
+                row -> new Site(row.allele() >> 4, SiteTable.ALL_SAMPLES, row.allele() >> 2 & 3),
+                weight);
     }
 
     private static void emitReferenceTileIndexes(UniqueFragment fragment, Emitter<Long> output) {

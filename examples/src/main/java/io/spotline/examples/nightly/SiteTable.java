@@ -37,10 +37,10 @@ final class SiteTable {
     private SiteTable() {}
 
     static <T> KeyedDataset<Long, TileSites> buildTable(
-            String name, Dataset<T> rows, Function<T, Site> createSite) {
+            String name, Dataset<T> rows, Function<T, Site> createSite, Weight weight) {
         return rows.map(Site.class, createSite)
                 .keyByLong(site -> Identifiers.getTileIndex(site.locus()))
-                .groupByKey(TileSites.class, SiteTable::emitTile)
+                .groupByKey(TileSites.class, weight.wrapGroup(SiteTable::emitTile))
                 .named(name)
                 .keyByLong(TileSites::tileIndex);
     }

@@ -78,10 +78,13 @@ final class Variants {
     private Variants() {}
 
     static void writeVariants(
-            Dataset<Genotype> genotypes, Inputs inputs, KeyedDataset<Long, Sample> samples) {
+            Dataset<Genotype> genotypes,
+            Inputs inputs,
+            KeyedDataset<Long, Sample> samples,
+            Weight weight) {
         KeyedDataset<Long, GeneBin> geneBins =
                 inputs.genes()
-                        .flatMap(GeneBin.class, Variants::emitBins)
+                        .flatMap(GeneBin.class, weight.wrapFlatMap(Variants::emitBins))
                         .keyByLong(GeneBin::binIndex);
         // The site names grow with the reference, so they are shuffled rather than broadcast.
         KeyedDataset<Long, KnownSite> knownSites =
@@ -102,7 +105,7 @@ final class Variants {
                         geneBins,
                         (row, keys) -> keys.emit(row.variant().locus() >> BIN_BITS),
                         VariantRow.class,
-                        Variants::emitRows)
+                        weight.wrapLookup(Variants::emitRows))
                 .named("42 annotated_variants")
                 .sortBy(
                         VariantOrder.class,

@@ -3,6 +3,7 @@ package io.spotline.examples.scheduling;
 import io.spotline.api.Dataset;
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
+import io.spotline.examples.Hashing;
 import java.util.SplittableRandom;
 
 /**

@@ -2,6 +2,7 @@ package io.spotline.examples.scheduling;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.examples.Hashing;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -56,6 +56,19 @@ class NightlyPipelineTest {
         assertThat(NightlyDigests.computeDigests(output)).isEqualTo(TINY_DIGESTS);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"rounds", "wait_us"})
+    void producesTheExpectedDigestsWithAWeight(String argumentName) throws Exception {
+        GenerateReads.writeInputs(input, Scale.TINY.getPairCount(), 1, true);
+
+        LocalRunner.runJob(
+                new NightlyPipeline(),
+                Map.of("input", input.toString(), argumentName, "3"),
+                output);
+
+        assertThat(NightlyDigests.computeDigests(output)).isEqualTo(TINY_DIGESTS);
+    }
+
     @Test
     void rejectsAFileThatIsPresentTwice() throws Exception {
         GenerateReads.writeInputs(input, 1000, 1, false);

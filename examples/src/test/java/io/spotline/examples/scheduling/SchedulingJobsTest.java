@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.spotline.api.Job;
+import io.spotline.examples.Hashing;
 import io.spotline.execution.local.LocalRunner;
 import java.io.BufferedReader;
 import java.io.IOException;

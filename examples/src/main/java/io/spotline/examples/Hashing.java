@@ -1,10 +1,10 @@
-package io.spotline.examples.scheduling;
+package io.spotline.examples;
 
-/** The CPU load of this package's jobs. One round takes about 3 ns. */
-final class Hashing {
+/** The CPU load of the benchmark jobs. One round takes about 3 ns. */
+public final class Hashing {
     private Hashing() {}
 
-    static long hashRepeatedly(long seed, int roundCount) {
+    public static long hashRepeatedly(long seed, int roundCount) {
         long state = seed;
         for (int round = 0; round < roundCount; round++) {
             state = mixBits(state + round);
@@ -12,7 +12,7 @@ final class Hashing {
         return state;
     }
 
-    static long mixBits(long value) {
+    public static long mixBits(long value) {
         long product = (value ^ (value >>> 31)) * 0x9E3779B97F4A7C15L;
         return product ^ (product >>> 29);
     }
