@@ -94,6 +94,14 @@ final class ScenarioOptions {
     private @Nullable Double inputMegabytesPerSecond;
 
     @Option(
+            names = "--store-machines",
+            paramLabel = "N",
+            converter = PositiveCount.class,
+            description =
+                    "Spreads the objects over N shards, each with an equal part of the caps, as the fleet benchmark does. Default: 1.")
+    private int storeShardCount = 1;
+
+    @Option(
             names = "--time-scale",
             paramLabel = "S",
             converter = PositiveNumber.class,
@@ -261,7 +269,8 @@ final class ScenarioOptions {
                 new StoreProfile(
                         storeMegabytesPerSecond * 1e6,
                         isShared ? 0 : inputBytesPerSecond,
-                        STORE.latencySeconds() / timeScale);
+                        STORE.latencySeconds() / timeScale,
+                        storeShardCount);
         ControlProfile control =
                 new ControlProfile(
                         Math.max(

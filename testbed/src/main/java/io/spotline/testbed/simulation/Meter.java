@@ -144,7 +144,7 @@ final class Meter {
 
     private void extendUploadPeriod(SimulatedStage stage) {
         StoreSample now =
-                new StoreSample(clock.getNowSeconds(), store.mainLink.getTransferredBytes());
+                new StoreSample(clock.getNowSeconds(), store.mainCap.getTransferredBytes());
         uploadPeriods.merge(
                 stage,
                 new UploadPeriod(now, now),

@@ -252,7 +252,7 @@ final class SimulatedCluster {
     }
 
     private void reportSourceReads() {
-        if (store.inputLink.hasFlows()) {
+        if (store.inputCap.hasFlows()) {
             getLiveWorkers().stream()
                     .filter(SimulatedWorker::isResponsive)
                     .forEach(worker -> worker.tasks.reportSourceReads());

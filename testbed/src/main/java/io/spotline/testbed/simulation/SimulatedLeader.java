@@ -50,6 +50,7 @@ final class SimulatedLeader {
     private final Deque<List<MetadataRecord>> uncommittedProposals = new ArrayDeque<>();
     private final List<Runnable> requestsAwaitingLeader = new ArrayList<>();
     private final List<Long> exitedWorkerIds = new ArrayList<>();
+    private final Map<Long, OutputVerification> verificationsByJobId = new LinkedHashMap<>();
     private @Nullable Scheduler scheduler;
     private @Nullable RecordFeed feed;
     private List<CompletedStages> completedStages = List.of();
@@ -98,6 +99,10 @@ final class SimulatedLeader {
                 : scheduler.createWorkerStatuses(getEpochMicros()).stream()
                         .filter(status -> !status.getDraining())
                         .count();
+    }
+
+    boolean isVerifyingOutput(SimulatedJob job) {
+        return verificationsByJobId.containsKey(job.jobId);
     }
 
     int getConnectionCount() {
@@ -153,6 +158,8 @@ final class SimulatedLeader {
                 .flatMap(List::stream)
                 .forEach(this::commitRecord);
         uncommittedProposals.clear();
+        verificationsByJobId.values().forEach(OutputVerification::cancelReads);
+        verificationsByJobId.clear();
         connections.values().forEach(connection -> connection.worker.handleClosure(connection));
         connections.clear();
         clock.scheduleAfter(cluster.control.electionSeconds(), this::electLeader);
@@ -218,7 +225,7 @@ final class SimulatedLeader {
             switch (command) {
                 case SchedulerCommand.SendMessage send ->
                         sendMessage(send.workerId(), send.message());
-                case SchedulerCommand.ProposeRecords proposal -> proposeRecords(proposal.records());
+                case SchedulerCommand.ProposeRecords proposal -> handleProposal(proposal.records());
                 case SchedulerCommand.LogMessage line ->
                         cluster.timeline.writeLine("scheduler: " + line.message());
             }
@@ -280,6 +287,25 @@ final class SimulatedLeader {
             }
         }
         connection.transmit(() -> connection.worker.receiveMessage(connection, message));
+    }
+
+    /** A commit is proposed once its files are verified. */
+    private void handleProposal(List<MetadataRecord> records) {
+        proposeRecords(records.stream().filter(record -> !record.hasCommitDecided()).toList());
+        records.stream().filter(MetadataRecord::hasCommitDecided).forEach(this::startVerification);
+    }
+
+    private void startVerification(MetadataRecord commit) {
+        OutputVerification verification =
+                new OutputVerification(
+                        cluster,
+                        commit.getCommitDecided(),
+                        () -> {
+                            verificationsByJobId.remove(commit.getJobId());
+                            proposeRecords(List.of(commit));
+                        });
+        verificationsByJobId.put(commit.getJobId(), verification);
+        verification.startReads();
     }
 
     private void proposeRecords(List<MetadataRecord> records) {

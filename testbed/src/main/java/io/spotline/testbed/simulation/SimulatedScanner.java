@@ -118,7 +118,7 @@ final class SimulatedScanner implements AttemptDivider.Host {
                 storeRequest =
                         cluster.store.startRequest(
                                 worker,
-                                cluster.store.inputLink,
+                                cluster.store.inputCap.getShard(task.partitionIndex),
                                 task.inputBytes,
                                 isSuccess -> {
                                     storeRequest = null;

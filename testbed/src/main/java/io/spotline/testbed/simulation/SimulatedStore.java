@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedStore {
     static final double FAILURE_DELAY_SECONDS = 2;
 
+    /** Linux's largest send and receive buffers together. */
+    private static final double SOCKET_BUFFER_BYTES = 10 << 20;
+
     /** One request of a worker. */
     static final class Request {
         private final SimulatedWorker worker;
@@ -25,6 +28,17 @@ final class SimulatedStore {
         double cancelRequest() {
             isCancelled = true;
             return flow == null ? 0 : link.cancelFlow(flow);
+        }
+
+        /** Like {@link #cancelRequest}, but the bytes in the socket's buffers still arrive. */
+        void cancelUpload() {
+            if (flow != null
+                    && flow.endBytes() - flow.startBytes() - getTransferredBytes()
+                            <= SOCKET_BUFFER_BYTES) {
+                isCancelled = true;
+            } else {
+                cancelRequest();
+            }
         }
 
         double getTransferredBytes() {
@@ -55,22 +69,30 @@ final class SimulatedStore {
     final StoreProfile profile;
 
     /** Carries checkpoints and output. */
-    final FairShareLink mainLink;
+    final StoreCap mainCap;
 
-    /** Carries input; it is {@link #mainLink} in a shared profile. */
-    final FairShareLink inputLink;
+    /** Carries input; it is {@link #mainCap} in a shared profile. */
+    final StoreCap inputCap;
 
     /** The number of outages in progress. */
     int outageCount;
 
     SimulatedStore(EventQueue clock, StoreProfile profile, double maxRequestBytesPerSecond) {
         this.profile = profile;
-        mainLink = new FairShareLink(clock, profile.bytesPerSecond(), maxRequestBytesPerSecond);
-        inputLink =
+        mainCap =
+                new StoreCap(
+                        clock,
+                        profile.bytesPerSecond(),
+                        profile.shardCount(),
+                        maxRequestBytesPerSecond);
+        inputCap =
                 profile.isShared()
-                        ? mainLink
-                        : new FairShareLink(
-                                clock, profile.inputBytesPerSecond(), maxRequestBytesPerSecond);
+                        ? mainCap
+                        : new StoreCap(
+                                clock,
+                                profile.inputBytesPerSecond(),
+                                profile.shardCount(),
+                                maxRequestBytesPerSecond);
     }
 
     boolean isReachable() {

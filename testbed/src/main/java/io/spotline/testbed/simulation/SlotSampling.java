@@ -30,7 +30,8 @@ record SlotSampling(int factor, int workerCount) {
         return new StoreProfile(
                 store.bytesPerSecond() / factor,
                 store.inputBytesPerSecond() / factor,
-                store.latencySeconds());
+                store.latencySeconds(),
+                store.shardCount());
     }
 
     /** Returns the sample of {@code stage}, which has {@code taskCount} tasks at its true size. */

@@ -202,7 +202,7 @@ final class TaskRunner {
             double sourceBytes = profile.sourceBytes() / attempt.partition.stage.partitions.length;
             startStoreRequest(
                     attempt,
-                    cluster.store.inputLink,
+                    cluster.store.inputCap.getShard(attempt.partition.partitionIndex),
                     sourceBytes,
                     () -> {
                         reportSourceRead(
@@ -421,7 +421,7 @@ final class TaskRunner {
                     WorkerEvent.newBuilder().setPublishingAttemptId(attempt.spec.getAttemptId()));
             startStoreRequest(
                     attempt,
-                    cluster.store.mainLink,
+                    cluster.store.mainCap.getShard(attempt.spec.getAttemptId()),
                     (double) attempt.partition.storedBytes,
                     () -> storeOutput(attempt, attempt.spec.getAttemptId()));
         } else {
@@ -512,7 +512,9 @@ final class TaskRunner {
         } else if (attempt.phase == Phase.WAITING_FOR_SLOT) {
             slotQueue.remove(attempt);
         }
-        if (attempt.storeRequest != null) {
+        if (attempt.storeRequest != null && attempt.phase == Phase.UPLOADING) {
+            attempt.storeRequest.cancelUpload();
+        } else if (attempt.storeRequest != null) {
             attempt.storeRequest.cancelRequest();
         }
         attempt.pieceFetches.forEach(PieceFetch::cancelFetch);

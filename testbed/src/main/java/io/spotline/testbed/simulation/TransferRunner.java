@@ -214,7 +214,7 @@ final class TransferRunner {
         transfer.storeRequest =
                 cluster.store.startRequest(
                         worker,
-                        cluster.store.mainLink,
+                        cluster.store.mainCap.getShard(transfer.order.getTransferId()),
                         (double) transfer.partition.storedBytes,
                         isSuccess -> {
                             endStoreRequest(transfer);
