@@ -23,6 +23,9 @@ PACKAGE = "io.spotline.examples"
 FULL_SIZE_SECONDS = 9000
 COUNTER_TIMEOUT_SECONDS = 8
 
+# By pair count, the digest of the concatenated parts, which does not depend on the plan.
+NIGHTLY_ROW_DIGESTS = {2_500_000: "d491d43f5e4686f4"}
+
 # The time after a submission at which the leader's code is compiled, and its machine has spare CPU.
 WARMUP_SECONDS = 30
 
@@ -139,9 +142,11 @@ class RunClient:
                 f"--arg=pairs={run.pair_count}",
                 f"--output={input_uri}",
             ]
+        weight = [f"--arg=rounds={run.round_count}", f"--arg=wait_us={run.wait_micros}"]
         return [
             f"{PACKAGE}.nightly.NightlyPipeline",
             f"--input={input_uri}",
+            *(weight if run.job == "weighted-nightly" else []),
             "--arg=layout=parts",
             f"--output={self.output_uri}",
         ]
@@ -226,13 +231,19 @@ class RunClient:
         return sorted(directory.glob("**/part-*"))
 
     def check_output(self, paths: list[Path]) -> None:
-        digest = hashlib.sha256()
+        digest, row_digest = hashlib.sha256(), hashlib.sha256()
         for path in paths:
             content = path.read_bytes()
+            row_digest.update(content)
             digest.update(f"{path.parent.name}/{path.name} {len(content)}".encode())
             digest.update(content)
         self.result["output_digest"] = digest.hexdigest()[:16]
-        if self.checker is not None:
+        self.result["row_digest"] = row_digest.hexdigest()[:16]
+        if self.checker is None:
+            if expected_digest := NIGHTLY_ROW_DIGESTS.get(self.run.pair_count):
+                is_correct = self.result["row_digest"] == expected_digest
+                self.result["is_output_correct"] = is_correct
+        else:
             assert self.checker.stdin is not None
             # A checker that has found an error does not read the rest.
             with contextlib.suppress(BrokenPipeError), self.checker.stdin as stdin:

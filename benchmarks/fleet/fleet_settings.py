@@ -7,23 +7,28 @@ from dataclasses import dataclass
 from pathlib import Path
 
 HASHING_JOBS = {"hash-chain": "HashChain", "reduce-chain": "ReduceChain"}
-JOBS = [*HASHING_JOBS, "nightly", "generate-nightly"]
+JOBS = [*HASHING_JOBS, "nightly", "weighted-nightly", "generate-nightly"]
 TRACE_PROFILES = ["calm", "steady", "peak", "crash", "shift"]
 INPUT_BYTES_PER_PAIR = 720
 HASH_CHAIN_TIME_SCALE = 13.1
 HASH_CHAIN_STORE_MB_PER_SLOT_SECOND = 0.12
+WEIGHTED_TIME_SCALE = 26
+WEIGHTED_ROUND_COUNT = 20_000
 
 RUN_HELP = """settings of a run, as KEY=VALUE,...:
   name             required; unique among all runs on these machines
-  job              hash-chain (default), reduce-chain, nightly or generate-nightly
+  job              hash-chain (default), reduce-chain, nightly, weighted-nightly or
+                   generate-nightly
   stages           of the two chains; default 45
   rows, rounds     of the two chains; default 67000 rows per slot and 50000 rounds
-  pairs            selects the input of nightly, which generate-nightly writes
+  pairs            selects the input of the nightly jobs, which generate-nightly writes
+  rounds, wait_us  of weighted-nightly: hash rounds (default 20000) and a wait before each call.
+                   The reference has 250000 pairs per slot
   policy           default adaptive
   trace            none (default), a profile of 'spotline trace', or a file
   seed, jitter     of a profile; default 7411 and 1000 s
   time_scale       S, which also sets the store's caps and latency; 0 removes them.
-                   Default 13.1 for the chains, otherwise 0
+                   Default 13.1 for the chains, 26 for weighted-nightly, otherwise 0
   time_scale_from  an earlier run of this command; S is 9000 s / its wall time
   installation     has bin/spotline and lib/; default --installation
   ideal_seconds    default: from the runs without faults in --results-directory
@@ -40,6 +45,7 @@ class Run:
     stage_count: int
     rows_per_slot: int
     round_count: int
+    wait_micros: int
     pair_count: int
     policy: str
     trace: str
@@ -74,12 +80,17 @@ def parse_run(text: str, default_installation: Path) -> Run:
     settings = {key: value for key, value in pairs if key != "chaos_option"}
     job = settings.pop("job", "hash-chain")
     default_time_scale = HASH_CHAIN_TIME_SCALE if job in HASHING_JOBS else 0
+    default_round_count = 50_000
+    if job == "weighted-nightly":
+        default_time_scale = WEIGHTED_TIME_SCALE
+        default_round_count = WEIGHTED_ROUND_COUNT
     run = Run(
         name=settings.pop("name", ""),
         job=job,
         stage_count=int(settings.pop("stages", 45)),
         rows_per_slot=int(settings.pop("rows", 67_000)),
-        round_count=int(settings.pop("rounds", 50_000)),
+        round_count=int(settings.pop("rounds", default_round_count)),
+        wait_micros=int(settings.pop("wait_us", 0)),
         pair_count=int(settings.pop("pairs", 0)),
         policy=settings.pop("policy", "adaptive"),
         trace=settings.pop("trace", "none"),

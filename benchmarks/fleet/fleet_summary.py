@@ -38,7 +38,11 @@ def get_workload(result: Result) -> list[Any]:
     """Runs with equal workloads differ in work only by their stage counts."""
     settings = result["run"]["settings"]
     names = ["job", "rows_per_slot", "round_count", "pair_count"]
-    return [result["run"]["slot_count"], *(settings[name] for name in names)]
+    return [
+        result["run"]["slot_count"],
+        settings.get("wait_micros", 0),
+        *(settings[name] for name in names),
+    ]
 
 
 def get_stage_count(result: Result) -> int:

@@ -52,6 +52,11 @@ class FleetTest(unittest.TestCase):
         run = self.parse_run("stages=10,chaos_option=--a=1,name=x,stages=7")
         self.assertEqual((run.stage_count, run.chaos_options), (7, ["--a=1"]))
 
+    def test_weighted_job_has_the_reference_weight_and_store_cap(self) -> None:
+        run = self.parse_run("name=a,job=weighted-nightly,pairs=25000000")
+        self.assertEqual((run.round_count, run.wait_micros), (20_000, 0))
+        self.assertAlmostEqual(run.compute_store_cap(100, run.time_scale), 31.2)
+
     def test_names_the_invalid_setting(self) -> None:
         for text, message in [
             ("name=a,stage=3", "stage"),
