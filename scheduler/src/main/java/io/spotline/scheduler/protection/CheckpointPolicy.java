@@ -8,8 +8,10 @@ import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 
 /** Chooses which stage to save in the object store, and when. */
 public final class CheckpointPolicy {
@@ -31,6 +33,12 @@ public final class CheckpointPolicy {
 
     private static final int MAX_BYPASS_STAGES = 16;
 
+    /**
+     * One burst can cost a whole stage. A second rebuild of it shows that the estimates are wrong,
+     * and that a job which waits for their interval may never advance.
+     */
+    private static final int REPEATED_REBUILD_COUNT = 2;
+
     private record Candidate(
             StageRun stage,
             double protectedSeconds,
@@ -40,6 +48,9 @@ public final class CheckpointPolicy {
             double gainSeconds) {}
 
     private final CheckpointTransfers transfers;
+
+    /** Until then, a job saves each stage whose upload costs less than the work it protects. */
+    private final Map<Long, Long> eagerEndMicrosByJobId = new HashMap<>();
 
     CheckpointPolicy(CheckpointTransfers transfers) {
         this.transfers = transfers;
@@ -102,6 +113,7 @@ public final class CheckpointPolicy {
 
     private void chooseAdaptiveCheckpoint(
             JobRun job, List<StageRun> unsavedStages, CostModel model) {
+        boolean isEager = updateEagerness(job, unsavedStages, model);
         for (StageRun stage : transfers.getPendingStages(job)) {
             boolean isTooSlow =
                     estimateStoreSeconds(stage, model)
@@ -110,6 +122,10 @@ public final class CheckpointPolicy {
                                     MAX_OVERRUN_FACTOR * model.remainingSeconds());
             boolean isTooDamaged = isTooDamaged(stage);
             if (!isTooSlow && !isTooDamaged) {
+                // While it waits for its own rebuild, the rebuilt stages behind it can be saved.
+                if (isEager && !stage.lineage.missingIndexes.isEmpty()) {
+                    continue;
+                }
                 return;
             }
             transfers.suspendCheckpoint(stage);
@@ -126,6 +142,7 @@ public final class CheckpointPolicy {
         unsavedStages.stream()
                 .filter(stage -> stage.isFrontier() || stage.lineage.missingIndexes.isEmpty())
                 .map(stage -> evaluateCandidate(stage, model))
+                .map(candidate -> isEager ? assumeLoss(candidate, model) : candidate)
                 .filter(
                         candidate ->
                                 candidate.gainSeconds() > 0
@@ -141,6 +158,31 @@ public final class CheckpointPolicy {
                                                                 .checkpoint
                                                                 .uploadedBytes)))
                 .ifPresent(candidate -> startCheckpoint(candidate, model));
+    }
+
+    /** Repeated rebuilds make a job eager for as long again as it has run. */
+    private boolean updateEagerness(JobRun job, List<StageRun> unsavedStages, CostModel model) {
+        if (unsavedStages.stream()
+                .anyMatch(
+                        stage ->
+                                stage.counters.rebuiltCount
+                                        >= REPEATED_REBUILD_COUNT * stage.partitions.size())) {
+            long elapsedMicros = (long) (1e6 * job.getElapsedSeconds(model.nowMicros()));
+            eagerEndMicrosByJobId.put(job.id, model.nowMicros() + elapsedMicros);
+        }
+        eagerEndMicrosByJobId.values().removeIf(endMicros -> endMicros <= model.nowMicros());
+        return eagerEndMicrosByJobId.containsKey(job.id);
+    }
+
+    /** Returns {@code candidate} as if all its partitions were certain to be lost once. */
+    private static Candidate assumeLoss(Candidate candidate, CostModel model) {
+        return new Candidate(
+                candidate.stage(),
+                candidate.protectedSeconds(),
+                candidate.storeSeconds(),
+                1 / candidate.protectedSeconds(),
+                MIN_WORK_PER_STORE_SECOND * candidate.storeSeconds(),
+                candidate.protectedSeconds() - model.estimateUploadCostSeconds(candidate.stage()));
     }
 
     /**
