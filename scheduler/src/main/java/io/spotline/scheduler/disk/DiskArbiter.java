@@ -184,6 +184,14 @@ public final class DiskArbiter {
 
     public void recordFullDisk(JobRun job) {
         job.fullDiskMicros = Math.min(job.fullDiskMicros, outbox.getNowMicros());
+        job.diskSchedule.lastFullDiskMicros = outbox.getNowMicros();
+    }
+
+    /** A job that now fails only for another cause must not keep the disks from other jobs. */
+    public void recordOtherFailure(JobRun job) {
+        if (outbox.getNowMicros() - job.diskSchedule.lastFullDiskMicros > DEADLOCK_TIMEOUT_MICROS) {
+            clearFullDisk(job);
+        }
     }
 
     public void clearFullDisk(JobRun job) {

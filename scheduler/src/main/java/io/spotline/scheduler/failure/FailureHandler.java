@@ -85,6 +85,8 @@ public final class FailureHandler {
         workerFailures.extendBackoff(computeBackoffEnd(workerFailures.failureCount++));
         if (result.getExceedsDiskBudget()) {
             recordFullDisk(job, worker);
+        } else {
+            diskArbiter.recordOtherFailure(job);
         }
         if (kind == FailureKind.FAILURE_KIND_PREEMPTED) {
             fleet.recordPreemption(worker);

@@ -40,4 +40,7 @@ public final class DiskSchedule {
     public @Nullable StageRun firstStage;
 
     public long firstStageSinceMicros;
+
+    /** When a file of the job last exceeded a disk budget. */
+    public long lastFullDiskMicros;
 }

@@ -15,7 +15,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One job has a completed stage on the disks, and a second job does not fit beside it. */
 class StalledJobEvictionTest {
@@ -192,7 +191,6 @@ class StalledJobEvictionTest {
     }
 
     @Test
-    @ExpectedToFail("Only a result or an eviction clears fullDiskMicros")
     void resumesTheEvictedJobIfTheDisksWereFullBrieflyAfterTheEviction() {
         startJobs(1, 0);
         failLeases(Map.of(HOLDING_JOB_ID, fullDisk, BLOCKED_JOB_ID, fullDisk), 70);
