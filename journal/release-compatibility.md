@@ -40,3 +40,26 @@ could win an election and continue a 0.2.0 job with 0.1.0 workers. The price is 
 coordinators, and allows no downgrade.
 
 The version of a submission is a field of its body, not a header: a 0.1.0 leader ignores unknown headers, but refuses unknown fields.
+
+## Release 0.4.0, and the end of legacy rules
+
+Commit `3ec2dd6`. Its fixtures (903 KB) have the jobs of 0.3.0, and one whose checkpoint holds results of `Math`'s intrinsics.
+
+Up to 0.4.0, an unfinished job kept the wrong records of its release, by rules in 43 files. Each further correction would have added one, and the
+results of an intrinsic cannot be reproduced on another processor at all. Now such a job starts again.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Which jobs | All of earlier releases: a night's checkpoints would be lost for nothing. The stages' operator names: `named` hides them. A call graph: reflection and service loaders escape it. | The constant pools of the whole jar, and the plan. A bundled library that calls `Math.log` costs a needless restart, never a wrong record. |
+| Who decides | A worker, at load time: the leader could have accepted results by then | The leader, before its scheduler starts. It parses class files and loads none. |
+| How | A new job: clients hold the id. A new plan: the leader runs no `define`. | One replicated record, which drops the records of all stages. The id, the plan, the pinned input and the accounting stay, so no reported time decreases. |
+| How often | At each takeover: an unreadable jar would restart a job that had continued for hours | Once per release. The record is written for a continuing job too. |
+
+A restarted job keeps its plan version, because workers must derive the submitted stages and fingerprint. So the rules for plans and layouts stay, and
+only those for records are gone. A job with a decided commit computes nothing more, and is published.
+
+Open: headers that `loadHeaders` pinned under 0.3.0 keep that release's line order. A job whose graph depends on a corrected record fails on its
+fingerprint. A job of 0.2.0 that relied on literal TSV quotes or on `LC_ALL=C` gets today's rules.
+
+The frozen jobs of 0.1.0 to 0.3.0 have a command, so they restart. To keep reading their checkpoints and digests, `FrozenReleaseIT` marks most of them as
+upgraded in the decision log.

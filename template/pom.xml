@@ -6,7 +6,7 @@
   <version>1.0</version>
 
   <properties>
-    <spotline.version>0.4.0</spotline.version>
+    <spotline.version>0.5.0</spotline.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
@@ -83,7 +83,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- With the last two options, Math gives the results that it gives on a worker. -->
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+UnlockDiagnosticVMOptions -XX:DisableIntrinsic=_dsin,_dcos,_dtan,_dtanh,_dlog,_dlog10,_dexp,_dpow,_dcbrt</argLine>
         </configuration>
       </plugin>
       <!-- The default of Maven 3.8 writes the build time into the jar, so a resumed job would reuse less. -->

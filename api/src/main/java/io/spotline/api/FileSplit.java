@@ -60,14 +60,6 @@ public interface FileSplit {
      */
     default void reportDefinition(String name, String value, boolean isInLaterHeader) {}
 
-    /**
-     * Returns whether release 0.3.0 or an earlier one started the job. Such a job must get the
-     * records that its saved stages got, even where later releases have corrected them.
-     */
-    default boolean usesLegacyRules() {
-        return false;
-    }
-
     /** Opens the decompressed content from the start of the split to the end of the file. */
     SplitInputStream openContent() throws IOException;
 

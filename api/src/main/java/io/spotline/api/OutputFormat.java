@@ -21,11 +21,6 @@ public interface OutputFormat<T> {
         return false;
     }
 
-    /** Returns the format for a job that {@linkplain FileSplit#usesLegacyRules is older}. */
-    default OutputFormat<T> withLegacyRules() {
-        return this;
-    }
-
     /**
      * Called in each task that has data of {@code key}.
      *

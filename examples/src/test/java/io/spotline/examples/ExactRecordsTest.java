@@ -12,7 +12,6 @@ import io.spotline.api.OutputOptions;
 import io.spotline.api.Pipeline;
 import io.spotline.api.TsvOptions;
 import io.spotline.execution.local.LocalRunner;
-import io.spotline.format.source.LegacyInputFormat;
 import io.spotline.genomics.BamFormat;
 import io.spotline.genomics.BamOutput;
 import io.spotline.genomics.MergedAlignments;
@@ -318,44 +317,6 @@ class ExactRecordsTest {
     void storesUracilAsThymine() throws Exception {
         assertThat(readGzip(writeBam(CONTIG + READ.replace('A', 'U'))))
                 .isEqualTo(readGzip(writeBam(CONTIG + READ.replace('A', 'T'))));
-    }
-
-    @Test
-    void keepsAlignmentsOfLegacyJob() throws Exception {
-        String sam = writeInput("a", CONTIG + READ.replace('A', 'U') + "@RG\tID:2\n");
-        assertThat(
-                        readRecords(
-                                pipeline ->
-                                        pipeline.read(
-                                                        sam,
-                                                        new LegacyInputFormat<>(
-                                                                new SamFormat().includeHeader()))
-                                                .map(String.class, _ -> "item")))
-                .hasSize(2);
-        Path output =
-                runJob(
-                        pipeline ->
-                                pipeline.read(sam, new SamFormat())
-                                        .toFile("a")
-                                        .write(
-                                                new BamOutput(SamHeader.parseHeader(CONTIG))
-                                                        .withLegacyRules()));
-        String bam = readGzip(output.resolve("a/a.bam"));
-        String file = writeInput("b", bam.substring(0, bam.length() - 1) + (char) 9);
-        assertThat(
-                        readRecords(
-                                pipeline ->
-                                        pipeline.read(
-                                                        file,
-                                                        new LegacyInputFormat<>(new BamFormat()))
-                                                .map(
-                                                        String.class,
-                                                        read ->
-                                                                new String(read.bases(), ISO_8859_1)
-                                                                        + new String(
-                                                                                read.qualities(),
-                                                                                ISO_8859_1))))
-                .containsExactly("N*");
     }
 
     @Test

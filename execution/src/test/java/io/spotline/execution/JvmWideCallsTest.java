@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.execution.loader.JobClassLoader;
-import io.spotline.execution.plan.JobLoader;
-import io.spotline.protocol.message.JobStart;
 import java.beans.Statement;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.AccessibleObject;
@@ -14,9 +12,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -200,24 +196,8 @@ class JvmWideCallsTest {
     }
 
     @Test
-    void announcesAParallelStreamOnlyInAJobOfAnEarlierRelease() throws Exception {
+    void announcesNoParallelStream() throws Exception {
         assertThat(callInJob("ParallelSum")).isEqualTo(3.0);
-        JobStart.Builder start = JobStart.newBuilder();
-        start.getDefinitionBuilder().setClassName(ParallelSum.class.getName());
-        List<String> descriptions = new ArrayList<>();
-
-        // The class is loaded before it is refused for not being a job.
-        for (int formatVersion : new int[] {1, 0}) {
-            start.getGraphBuilder().setFormatVersion(formatVersion);
-            Path jar =
-                    JobJars.createJar(
-                            Files.createTempDirectory(directory, "jar"), JvmWideCallsTest.class);
-            assertThatThrownBy(
-                            () -> JobLoader.loadSubmittedJob(jar, start.build(), descriptions::add))
-                    .isInstanceOf(InvalidJobException.class);
-            assertThat(descriptions).hasSize(1 - formatVersion);
-        }
-        assertThat(descriptions.getFirst()).contains("parallel stream");
     }
 
     private Object callInJob(String className) throws Exception {

@@ -19,14 +19,13 @@ final class BamDecoder {
     private static final byte[] BASES = "=ACMGRSVTWYHKDBN".getBytes(US_ASCII);
 
     private final List<String> contigs;
-    private final boolean usesLegacyRules;
+
     private final StringBuilder text = new StringBuilder();
     private final StringBuilder integerTypes = new StringBuilder();
     private String cigar = "";
 
-    BamDecoder(List<String> contigs, boolean usesLegacyRules) {
+    BamDecoder(List<String> contigs) {
         this.contigs = contigs;
-        this.usesLegacyRules = usesLegacyRules;
     }
 
     /**
@@ -116,9 +115,7 @@ final class BamDecoder {
         for (int index = 0; index < baseCount; index++) {
             qualities[index] = (byte) (qualities[index] + QUALITY_OFFSET);
         }
-        return baseCount == 1 && qualities[0] == '*' && !usesLegacyRules
-                ? new byte[] {'*', '*'}
-                : qualities;
+        return baseCount == 1 && qualities[0] == '*' ? new byte[] {'*', '*'} : qualities;
     }
 
     /** Also replaces a placeholder {@link #cigar}: over 65,535 operations are stored in tag CG. */
@@ -144,7 +141,7 @@ final class BamDecoder {
             }
             long value = readInteger(bytes, type);
             text.append("i:").append(value);
-            if (type != BamTagEncoder.chooseIntegerType(value) && !usesLegacyRules) {
+            if (type != BamTagEncoder.chooseIntegerType(value)) {
                 integerTypes.append(first).append(second).append(type);
             }
         }

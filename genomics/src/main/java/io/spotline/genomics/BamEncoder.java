@@ -23,19 +23,17 @@ final class BamEncoder implements FileEncoder<SamRecord> {
     // One bit for each of the operations above.
     private static final int READ_OPERATIONS = 0b1_1001_0011;
     private static final int REFERENCE_OPERATIONS = 0b1_1000_1101;
-    private static final byte[] CODES_BY_BASE = createBaseCodes('T');
-    private static final byte[] LEGACY_CODES_BY_BASE = createBaseCodes('N');
+    private static final byte[] CODES_BY_BASE = createBaseCodes();
 
     private final SamHeader header;
-    private final byte[] codesByBase;
+
     private final BinaryBuffer buffer = new BinaryBuffer();
     private final BamTagEncoder tags;
     private int[] operations = new int[16];
     private int operationCount;
 
-    BamEncoder(SamHeader header, boolean usesLegacyRules) {
-        codesByBase = usesLegacyRules ? LEGACY_CODES_BY_BASE : CODES_BY_BASE;
-        this.header = usesLegacyRules ? header.moveContigsFirst() : header;
+    BamEncoder(SamHeader header) {
+        this.header = header;
         tags = new BamTagEncoder(buffer, header.getReadGroupIds());
     }
 
@@ -225,11 +223,12 @@ final class BamEncoder implements FileEncoder<SamRecord> {
         for (int index = 0; index < baseCount / 2; index++) {
             packed[offset + index] =
                     (byte)
-                            ((codesByBase[bases[2 * index] & 0xFF] << 4)
-                                    | codesByBase[bases[2 * index + 1] & 0xFF]);
+                            ((CODES_BY_BASE[bases[2 * index] & 0xFF] << 4)
+                                    | CODES_BY_BASE[bases[2 * index + 1] & 0xFF]);
         }
         if (baseCount % 2 == 1) {
-            packed[offset + baseCount / 2] = (byte) (codesByBase[bases[baseCount - 1] & 0xFF] << 4);
+            packed[offset + baseCount / 2] =
+                    (byte) (CODES_BY_BASE[bases[baseCount - 1] & 0xFF] << 4);
         }
         target.position(offset + (baseCount + 1) / 2);
     }
@@ -262,7 +261,7 @@ final class BamEncoder implements FileEncoder<SamRecord> {
     }
 
     /** As in htslib, case is dropped, and an unknown character other than U becomes N. */
-    private static byte[] createBaseCodes(char uracilBase) {
+    private static byte[] createBaseCodes() {
         String bases = "=ACMGRSVTWYHKDBN";
         byte[] codes = new byte[256];
         Arrays.fill(codes, (byte) bases.indexOf('N'));
@@ -270,8 +269,8 @@ final class BamEncoder implements FileEncoder<SamRecord> {
             codes[bases.charAt(code)] = code;
             codes[Character.toLowerCase(bases.charAt(code))] = code;
         }
-        codes['U'] = codes[uracilBase];
-        codes['u'] = codes[uracilBase];
+        codes['U'] = codes['T'];
+        codes['u'] = codes['T'];
         return codes;
     }
 }

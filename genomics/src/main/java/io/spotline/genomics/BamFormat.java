@@ -82,7 +82,7 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
                                                         Long.toString(
                                                                 header.references()
                                                                         .getLength(name))));
-        boolean keepsOrder = !linesByContig.isEmpty() && !file.usesLegacyRules();
+        boolean keepsOrder = !linesByContig.isEmpty();
         List<SamHeaderLine> leadingLines =
                 lines.stream().takeWhile(line -> keepsOrder && !line.hasType("SQ")).toList();
         return Stream.of(
@@ -123,7 +123,7 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
                             "BamFormat");
         }
         try (SplitInputStream content = split.openContent()) {
-            BamScanner scanner = new BamScanner(content, header.contigs(), split.usesLegacyRules());
+            BamScanner scanner = new BamScanner(content, header.contigs());
             if (split.isFirst()) {
                 scanner.readHeader(OutputStream.nullOutputStream());
             } else if (!scanner.skipToRecord()) {
@@ -139,7 +139,7 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
     private static BamScanner.Header scanHeader(FileSplit file, OutputStream text)
             throws IOException {
         try (SplitInputStream content = file.openContent()) {
-            return new BamScanner(content, List.of(), file.usesLegacyRules()).readHeader(text);
+            return new BamScanner(content, List.of()).readHeader(text);
         }
     }
 }

@@ -3,7 +3,6 @@ package io.spotline.genomics;
 import io.spotline.api.FileEncoder;
 import java.util.List;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * BAM files, sorted by coordinate as {@code samtools sort} does it, each with its {@code .bai}
@@ -12,11 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BamOutput extends IndexedOutput<SamRecord, SamHeader> {
 
-    private final boolean usesLegacyRules;
-
     /** Takes each file's header from {@link io.spotline.api.FileSink#withHeaders} alone. */
     public BamOutput() {
-        this(null, false);
+        super(null);
     }
 
     public BamOutput(SamHeader header) {
@@ -27,17 +24,7 @@ public final class BamOutput extends IndexedOutput<SamRecord, SamHeader> {
      * {@code getHeader} receives a file's key. The key's other headers are merged into the result.
      */
     public BamOutput(Function<String, SamHeader> getHeader) {
-        this(getHeader, false);
-    }
-
-    private BamOutput(@Nullable Function<String, SamHeader> getHeader, boolean usesLegacyRules) {
         super(getHeader);
-        this.usesLegacyRules = usesLegacyRules;
-    }
-
-    @Override
-    public BamOutput withLegacyRules() {
-        return new BamOutput(getHeader, true);
     }
 
     @Override
@@ -57,6 +44,6 @@ public final class BamOutput extends IndexedOutput<SamRecord, SamHeader> {
 
     @Override
     FileEncoder<SamRecord> createHeaderEncoder(SamHeader header) {
-        return new BamEncoder(header, usesLegacyRules);
+        return new BamEncoder(header);
     }
 }

@@ -38,10 +38,10 @@ final class BamScanner {
     private long offset;
     private long itemOffset;
 
-    BamScanner(SplitInputStream content, List<String> contigs, boolean usesLegacyRules) {
+    BamScanner(SplitInputStream content, List<String> contigs) {
         this.content = content;
         this.contigCount = contigs.size();
-        this.decoder = new BamDecoder(contigs, usesLegacyRules);
+        this.decoder = new BamDecoder(contigs);
     }
 
     /** Passes the header's text to {@code text}. */

@@ -1,6 +1,5 @@
 package io.spotline.genomics;
 
-import io.spotline.api.FileSplit;
 import io.spotline.api.LineReader;
 import java.io.IOException;
 import java.util.Arrays;
@@ -12,11 +11,10 @@ final class FastqBoundaries {
     private FastqBoundaries() {}
 
     /** Returns whether a split can start at the next line. */
-    static boolean precedesBoundary(LineReader lines, FileSplit split) throws IOException {
-        if (lines.peekFirstByte(0) != '@' || lines.peekFirstByte(2) != '+') {
-            return false;
-        }
-        return split.usesLegacyRules() || completesRecord(lines, lines.peekStrippedLine(0), 1);
+    static boolean precedesBoundary(LineReader lines) throws IOException {
+        return lines.peekFirstByte(0) == '@'
+                && lines.peekFirstByte(2) == '+'
+                && completesRecord(lines, lines.peekStrippedLine(0), 1);
     }
 
     /**

@@ -71,7 +71,7 @@ public final class FastqFormat implements InputFormat<FastqRecord> {
     private static void readRange(FileSplit split, FileSplit range, Emitter<FastqRecord> output)
             throws IOException {
         try (LineReader lines = LineReader.open(range)) {
-            while (!range.isFirst() && !FastqBoundaries.precedesBoundary(lines, range)) {
+            while (!range.isFirst() && !FastqBoundaries.precedesBoundary(lines)) {
                 if (!lines.readLine()) {
                     return;
                 }
@@ -82,7 +82,7 @@ public final class FastqFormat implements InputFormat<FastqRecord> {
                 // Any bad record but one of four lines leaves the next title uncertain.
                 boolean canReject = allowsBadRecords && FastqBoundaries.precedesFourLines(lines);
                 if (!lines.readLine()
-                        && (FastqBoundaries.precedesBoundary(lines, range)
+                        && (FastqBoundaries.precedesBoundary(lines)
                                 || !lines.readContinuationLine())) {
                     return;
                 }

@@ -22,7 +22,7 @@ final class FastqParser {
     private final LineReader lines;
     private final boolean isFirstSplit;
     private final boolean isWholeFile;
-    private final boolean allowsWrappedLines;
+
     private long recordNumber;
     private boolean hasWrappedRecord;
     // The title of the current record, or of the previous one until a title has been read.
@@ -34,7 +34,6 @@ final class FastqParser {
         this.lines = lines;
         this.isFirstSplit = split.isFirst();
         this.isWholeFile = split.isWholeFile();
-        this.allowsWrappedLines = isWholeFile || !split.usesLegacyRules();
     }
 
     /** Returns whether a record so far has had more than four lines. */
@@ -106,9 +105,7 @@ final class FastqParser {
             isWrapped = true;
         }
         hasWrappedRecord |= isWrapped;
-        if (isWrapped && !allowsWrappedLines) {
-            throw createSplitException("wrapped lines after four-line records");
-        }
+
         return new FastqRecord(title, bases, qualities);
     }
 

@@ -50,14 +50,13 @@ record ItemFormat<T, I>(
     public void readRecords(FileSplit split, Emitter<I> output) throws IOException {
         List<String> firstHeader = format.readHeader(split.getWholeFile());
         if (split.isFirst() && !firstHeader.isEmpty()) {
-            (split.usesLegacyRules() ? List.of(firstHeader) : splitHeaders(firstHeader))
-                    .forEach(header -> output.emit(createHeaderItem(header)));
+            splitHeaders(firstHeader).forEach(header -> output.emit(createHeaderItem(header)));
         }
         Set<String> firstLines = new HashSet<>(firstHeader);
         List<String> pendingLines = new ArrayList<>();
         Runnable emitLaterHeader =
                 () -> {
-                    if (!split.usesLegacyRules() && !firstLines.containsAll(pendingLines)) {
+                    if (!firstLines.containsAll(pendingLines)) {
                         splitHeaders(pendingLines).stream()
                                 .filter(header -> !firstLines.containsAll(header))
                                 .forEach(header -> output.emit(createHeaderItem(header)));

@@ -199,7 +199,7 @@ public final class SamHeader {
         return leadingLineCount;
     }
 
-    SamHeader moveContigsFirst() {
+    private SamHeader moveContigsFirst() {
         return new SamHeader(versionLine, contigLines, dictionary, otherLines, 0);
     }
 

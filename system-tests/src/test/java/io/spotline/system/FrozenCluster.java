@@ -3,9 +3,10 @@ package io.spotline.system;
 import com.google.protobuf.ByteString;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.DecisionEntry;
 import io.spotline.protocol.message.InputSplit;
-import io.spotline.protocol.message.StateRecord;
+import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.StoredEnvelope;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.storage.object.LocalFiles;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -117,9 +119,12 @@ final class FrozenCluster implements AutoCloseable {
 
     /**
      * Pins the extracted input in the decision log. An ETag of {@code spotline store} contains the
-     * inode number, which no archive preserves. All other fields keep their values.
+     * inode number, which no archive preserves.
+     *
+     * <p>The jobs named {@code continuedJobNames} are also marked as upgraded, so that they keep
+     * their records. No correction changes those, but a jar with a command restarts its job.
      */
-    void replaceInputEtags() throws IOException {
+    void editSubmissions(Set<String> continuedJobNames) throws IOException {
         Path input = directory.resolve("store/spotline/input/rows.tsv");
         String etag = LocalFiles.findFile(input).orElseThrow().etag();
         for (Path file : TestFiles.listFiles(getStoreDirectory("decisions"))) {
@@ -128,8 +133,16 @@ final class FrozenCluster implements AutoCloseable {
                     DecisionEntry.parseFrom(envelope.getPayload()).toBuilder();
             entry.getChangesBuilder().getRecordsBuilderList().stream()
                     .filter(record -> record.getRecord().getJobSubmitted().hasGraph())
-                    .flatMap(FrozenCluster::streamSplits)
-                    .forEach(split -> split.setEtag(etag));
+                    .map(record -> record.getRecordBuilder().getJobSubmittedBuilder())
+                    .forEach(
+                            submission -> {
+                                streamSplits(submission).forEach(split -> split.setEtag(etag));
+                                if (continuedJobNames.contains(
+                                        submission.getDefinition().getName())) {
+                                    submission.setUpgradedProtocolVersion(
+                                            Releases.PROTOCOL_VERSION);
+                                }
+                            });
             ByteString payload = entry.build().toByteString();
             CRC32C checksum = new CRC32C();
             checksum.update(payload.asReadOnlyByteBuffer());
@@ -143,13 +156,8 @@ final class FrozenCluster implements AutoCloseable {
         }
     }
 
-    private static Stream<InputSplit.Builder> streamSplits(StateRecord.Builder submission) {
-        return submission
-                .getRecordBuilder()
-                .getJobSubmittedBuilder()
-                .getGraphBuilder()
-                .getStagesBuilderList()
-                .stream()
+    private static Stream<InputSplit.Builder> streamSplits(JobSubmitted.Builder submission) {
+        return submission.getGraphBuilder().getStagesBuilderList().stream()
                 .filter(stage -> stage.hasSource())
                 .flatMap(stage -> stage.getSourceBuilder().getTasksBuilderList().stream())
                 .flatMap(task -> task.getSplitsBuilderList().stream());

@@ -20,6 +20,7 @@ import io.spotline.storage.s3.S3Config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,13 +93,45 @@ class FrozenReleaseIT {
     }
 
     @Test
-    void finishesJobsFromRaftStorageAndCheckpoints() throws Exception {
+    void upgradesJobsFromRaftStorage() throws Exception {
         try (FrozenCluster cluster = new FrozenCluster(directory)) {
+            cluster.startCoordinator();
+
+            checkEndedJobs(cluster);
+            for (String jobName : release.stoppedStageIndexes.keySet()) {
+                JobReport report = cluster.client.getJob(findJob(cluster, jobName).getJobId());
+                boolean isRestarted = release != Release.V0_4_0;
+                assertThat(cluster.client.getJobLog(report.getJobId()).toString())
+                        .containsOnlyOnce(
+                                isRestarted
+                                        ? "starting again from the input"
+                                        : "continuing from the checkpoints");
+                assertThat(
+                                report.getStagesList().stream()
+                                        .noneMatch(
+                                                stage ->
+                                                        stage.getCheckpointState().equals("saved")))
+                        .isEqualTo(isRestarted);
+            }
+            // Self-repair would replace unreadable Raft storage, under a new group epoch.
+            assertThat(cluster.getStoreDirectory("groups/1")).doesNotExist();
+        }
+    }
+
+    @Test
+    void finishesJobsFromCheckpointsOrAfterARestart() throws Exception {
+        Map<String, Integer> continuedStageIndexes = new HashMap<>(release.stoppedStageIndexes);
+        continuedStageIndexes.remove("stopped-early");
+        try (FrozenCluster cluster = new FrozenCluster(directory)) {
+            cluster.editSubmissions(continuedStageIndexes.keySet());
+            cluster.recoverGroup();
             cluster.startCoordinator();
             cluster.startWorkers();
 
-            checkEndedJobs(cluster);
-            for (var stopped : release.stoppedStageIndexes.entrySet()) {
+            assertThat(awaitFrozenOutput(cluster, "stopped-early").getRestoredPartitionCount() == 0)
+                    .as("whether the job has restarted")
+                    .isEqualTo(release != Release.V0_4_0);
+            for (var stopped : continuedStageIndexes.entrySet()) {
                 JobReport report = awaitFrozenOutput(cluster, stopped.getKey());
                 List<StageReport> stages = report.getStagesList();
                 assertThat(report.getRestoredPartitionCount()).isPositive();
@@ -107,8 +140,6 @@ class FrozenReleaseIT {
                         .allMatch(stage -> stage.getRebuiltTaskCount() == 0);
                 checkRebuilt(stages.get(stopped.getValue()));
             }
-            // Self-repair would replace unreadable Raft storage, under a new group epoch.
-            assertThat(cluster.getStoreDirectory("groups/1")).doesNotExist();
         }
     }
 
@@ -116,7 +147,7 @@ class FrozenReleaseIT {
     void rebuildsEveryRecordedStageFromDecisionLogAndInput() throws Exception {
         try (FrozenCluster cluster = new FrozenCluster(directory)) {
             LocalFiles.deleteTree(cluster.getStoreDirectory("checkpoints"));
-            cluster.replaceInputEtags();
+            cluster.editSubmissions(release.stoppedStageIndexes.keySet());
             cluster.recoverGroup();
             cluster.startCoordinator();
             cluster.startWorkers();
@@ -194,12 +225,17 @@ class FrozenReleaseIT {
     }
 
     private JobReport awaitFrozenOutput(FrozenCluster cluster, String jobName) throws Exception {
+        JobReport report = awaitCompletion(cluster, jobName);
+        assertThat(TestFiles.readParts(cluster.downloadOutput(jobName))).isEqualTo(expectedParts);
+        return report;
+    }
+
+    static JobReport awaitCompletion(FrozenCluster cluster, String jobName) throws Exception {
         waitUntil(
                 jobName + " has ended",
                 () -> JobStates.isTerminal(findJob(cluster, jobName).getState()));
         JobReport report = cluster.client.getJob(findJob(cluster, jobName).getJobId());
         assertThat(report.getState()).as("%s", report.getFailure()).isEqualTo(JobStates.COMPLETED);
-        assertThat(TestFiles.readParts(cluster.downloadOutput(jobName))).isEqualTo(expectedParts);
         return report;
     }
 

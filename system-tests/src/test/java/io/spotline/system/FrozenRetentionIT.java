@@ -12,7 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Opens the kinds of stored data that release 0.3.0 introduced. See {@link FrozenReleaseIT}. */
+/**
+ * Opens the kinds of stored data that releases 0.3.0 and 0.4.0 introduced. See {@link
+ * FrozenReleaseIT}.
+ */
 class FrozenRetentionIT {
     private static final int RUNS_STAGE_INDEX = 35;
 
@@ -30,7 +33,7 @@ class FrozenRetentionIT {
 
     @Test
     void opensRetainedDataTaskLogsAndRuns(@TempDir Path directory) throws Exception {
-        FrozenCluster.extractFixtures("0.3.0", directory);
+        FrozenCluster.extractFixtures("0.4.0", directory);
         try (FrozenCluster cluster = new FrozenCluster(directory)) {
             cluster.startCoordinator();
 
@@ -44,7 +47,7 @@ class FrozenRetentionIT {
             assertThat(stopped.getStages(RUNS_STAGE_INDEX).getCheckpointState()).isEqualTo("saved");
             assertThat(stopped.getStages(RUNS_STAGE_INDEX).getRunCount()).isGreaterThan(1);
 
-            // The stage identities of that release do not prove equality.
+            // No job reuses a stage of another release.
             ResumableJob job = new ResumableJob(directory);
             JobSubmission submission =
                     JobSubmission.planJob(

@@ -17,9 +17,11 @@ import io.spotline.coordinator.tenure.RecordAppender;
 import io.spotline.coordinator.tenure.SchedulerFailures;
 import io.spotline.coordinator.tenure.StoreProbe;
 import io.spotline.coordinator.tenure.TaskLogWriter;
+import io.spotline.coordinator.upgrade.JobUpgrader;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.JobUpgraded;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.scheduler.Scheduler;
@@ -28,6 +30,7 @@ import io.spotline.scheduler.SchedulerEvent;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -121,6 +124,7 @@ final class Leader implements PublishingTenure {
 
     private void runDecisionWriter() throws IOException, InterruptedException {
         long leaderEpoch = decisions.startTenure(clock);
+        upgradeJobs();
         streamUndecidedJobs().map(JobMetadata::getJobId).forEach(outputFinder::startCheck);
         SchedulerConfig config =
                 new SchedulerConfig(
@@ -150,6 +154,25 @@ final class Leader implements PublishingTenure {
         startTask(() -> GarbageCollector.runCollections(this, context));
         startTask(() -> RetentionService.runExpiry(this));
         decisions.runWriter(() -> newLoop.postRecords(List.of()));
+    }
+
+    /** Precedes the scheduler, which must receive no record that an upgrade discards. */
+    private void upgradeJobs() throws IOException, InterruptedException {
+        JobUpgrader upgrader = new JobUpgrader(context.planner().getJars(), context.layout());
+        for (JobMetadata job : getState().getJobs()) {
+            Optional<JobUpgraded> upgrade = upgrader.planUpgrade(job);
+            if (upgrade.isPresent()) {
+                // First, so that no restart is committed without its reason.
+                appender.proposeLogMessage(
+                        job.getJobId(), JobUpgrader.describeUpgrade(upgrade.get()));
+                appender.commitProposal(
+                        StateRecord.newBuilder()
+                                .setRecord(clock.createRecord(job.getJobId()))
+                                .setJobUpgraded(upgrade.get())
+                                .build());
+                decisions.requestFlush();
+            }
+        }
     }
 
     private synchronized void startLoop(SchedulerLoop newLoop) {

@@ -140,7 +140,6 @@ public final class RetainedDataBuilder {
                 .hashStream()
                 .putString(graph.getCapturedState().getReleaseName())
                 .putInt(graph.getPlanVersion())
-                .putInt(graph.getFormatVersion())
                 .getAsLong();
     }
 

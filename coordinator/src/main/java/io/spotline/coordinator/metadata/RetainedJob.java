@@ -4,6 +4,7 @@ import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.DataSaved;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.JobUpgraded;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.PublicationState;
@@ -18,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -33,6 +35,10 @@ final class RetainedJob {
     private static final Slot COMMIT_SLOT = new Slot(RecordCase.COMMIT_DECIDED, 0);
     private static final Slot FOUND_OUTPUT_SLOT = new Slot(RecordCase.OUTPUT_FOUND, 0);
     private static final Slot END_SLOT = new Slot(RecordCase.JOB_ENDED, 0);
+
+    /** The slots that a job keeps when it starts again from its input. */
+    private static final Set<RecordCase> RESTART_SLOT_KINDS =
+            Set.of(RecordCase.ACCOUNTING, RecordCase.OUTPUT_MARKED);
 
     private final NavigableMap<Long, StateRecord> recordsBySequence;
     private final NavigableSet<Long> sequences = new TreeSet<>();
@@ -99,6 +105,9 @@ final class RetainedJob {
         if (isEnded) {
             return false;
         }
+        if (proposal.hasJobUpgraded()) {
+            return !sequencesBySlot.containsKey(COMMIT_SLOT);
+        }
         return switch (record.getRecordCase()) {
             case ACCOUNTING, HISTORY, CHECKPOINT_REPAIRED, PUBLICATION_STATE -> true;
             case STORE_COPIES -> needsStoreCopies(record.getStoreCopies().getStageIndex());
@@ -155,6 +164,8 @@ final class RetainedJob {
             updateRetainingEnd(MetadataRecord.Builder::clearRetainedData);
             isCleaned = true;
             removeSlots(slot -> !slot.equals(END_SLOT));
+        } else if (added.hasJobUpgraded()) {
+            applyUpgrade(added.getJobUpgraded());
         } else if (added.hasLogMessage()) {
             logSequences.add(sequence);
             if (logSequences.size() > MAX_LOG_MESSAGE_COUNT) {
@@ -172,6 +183,27 @@ final class RetainedJob {
         }
         sequences.add(sequence);
         recordsBySequence.put(sequence, added);
+    }
+
+    private void applyUpgrade(JobUpgraded upgrade) {
+        StateRecord.Builder first =
+                Objects.requireNonNull(recordsBySequence.get(sequences.first())).toBuilder();
+        JobSubmitted.Builder submission = first.getRecordBuilder().getJobSubmittedBuilder();
+        submission.setUpgradedProtocolVersion(upgrade.getProtocolVersion());
+        // A replayed submission of an ended job has no graph.
+        if (upgrade.getRestartReasonsCount() > 0 && submission.hasGraph()) {
+            // The clients of earlier releases did not request these side outputs.
+            submission
+                    .clearResumption()
+                    .getGraphBuilder()
+                    .setHasTsvColumns(true)
+                    .setHasHeaderDefinitions(true);
+            removeSlots(slot -> !RESTART_SLOT_KINDS.contains(slot.kind()));
+            createMetadata().records().stream()
+                    .filter(retained -> retained.getRecord().hasCheckpointRepaired())
+                    .forEach(repair -> removeRecord(repair.getSequence()));
+        }
+        recordsBySequence.put(first.getSequence(), first.build());
     }
 
     /** A replayed end has its data already, and lacks the records that it was built from. */
@@ -261,7 +293,9 @@ final class RetainedJob {
                 StateRecord.Builder trimmed = retained.toBuilder();
                 trimmed.getRecordBuilder().getJobSubmittedBuilder().clearGraph().clearResumption();
                 recordsBySequence.put(retained.getSequence(), trimmed.build());
-            } else if (!retained.hasLogMessage() && findSlot(record) == null) {
+            } else if (!retained.hasLogMessage()
+                    && !retained.hasJobUpgraded()
+                    && findSlot(record) == null) {
                 removeRecord(retained.getSequence());
             }
         }

@@ -10,6 +10,8 @@ import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.Releases;
+import io.spotline.protocol.message.SubmitRequest;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -112,9 +114,37 @@ final class ApiRequest {
     }
 
     <B extends Message.Builder> B parseBody(B builder) throws IOException {
-        byte[] body = openBody(SizeLimits.MAX_REQUEST_BYTES).readAllBytes();
+        return parseJson(readBody(), JsonFormat.parser(), builder);
+    }
+
+    /**
+     * The submission of another release can have unknown fields, and is refused for its release.
+     */
+    SubmitRequest parseSubmission() throws IOException {
+        String body = readBody();
         try {
-            JsonFormat.parser().merge(new String(body, UTF_8), builder);
+            return parseJson(body, JsonFormat.parser(), SubmitRequest.newBuilder()).build();
+        } catch (RequestRefusedException e) {
+            SubmitRequest.Builder known =
+                    parseJson(
+                            body,
+                            JsonFormat.parser().ignoringUnknownFields(),
+                            SubmitRequest.newBuilder());
+            if (!known.hasRelease() || Releases.isCompatible(known.getRelease())) {
+                throw e;
+            }
+            return known.build();
+        }
+    }
+
+    private String readBody() throws IOException {
+        return new String(openBody(SizeLimits.MAX_REQUEST_BYTES).readAllBytes(), UTF_8);
+    }
+
+    private static <B extends Message.Builder> B parseJson(
+            String body, JsonFormat.Parser parser, B builder) throws RequestRefusedException {
+        try {
+            parser.merge(body, builder);
             return builder;
         } catch (InvalidProtocolBufferException e) {
             throw ErrorCode.INVALID_REQUEST.createException(

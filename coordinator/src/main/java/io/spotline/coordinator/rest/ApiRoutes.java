@@ -87,9 +87,7 @@ final class ApiRoutes {
                 "Submits a job. A repeated idempotency_key returns the same job.",
                 describeJson(SubmitRequest.getDescriptor()),
                 JobReport.getDescriptor(),
-                request ->
-                        getLeader()
-                                .submitJob(request.parseBody(SubmitRequest.newBuilder()).build()));
+                request -> getLeader().submitJob(request.parseSubmission()));
         addJsonRoute(
                 "GET /v1/jobs",
                 "Lists the retained jobs, oldest first.",

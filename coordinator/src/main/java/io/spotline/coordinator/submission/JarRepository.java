@@ -120,7 +120,7 @@ public final class JarRepository {
     }
 
     @FunctionalInterface
-    private interface FileOperation<T> {
+    public interface FileOperation<T> {
         T useFile(Path file) throws IOException;
     }
 
@@ -142,6 +142,15 @@ public final class JarRepository {
         } finally {
             endRequest();
         }
+    }
+
+    /** Returns the result of {@code operation} on a temporary copy of the jar. */
+    public <T> T readJar(String jarUri, FileOperation<T> operation) throws IOException {
+        return useTemporaryFile(
+                file -> {
+                    store.downloadContentAddressedFile(jarUri, file);
+                    return operation.useFile(file);
+                });
     }
 
     /** Deletes the jars of all generations before {@code generation}. */
@@ -181,12 +190,7 @@ public final class JarRepository {
         Set<String> entryNames = findCachedEntryNames(sha256);
         if (entryNames == null) {
             entryNames =
-                    useTemporaryFile(
-                            file -> {
-                                store.downloadContentAddressedFile(
-                                        layout.getJarUri(generation, sha256), file);
-                                return indexJar(sha256, file);
-                            });
+                    readJar(layout.getJarUri(generation, sha256), file -> indexJar(sha256, file));
         }
         if (!entryNames.contains(className.replace('.', '/') + ".class")) {
             throw ErrorCode.BAD_JAR.createException("the jar has no class '" + className + "'");

@@ -11,11 +11,13 @@ import io.spotline.coordinator.metadata.DecisionLog.NumberedEntry;
 import io.spotline.coordinator.submission.JarRepository;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CheckpointReleased;
+import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.CommitDecided;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.JobUpgraded;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.PriceChanged;
@@ -36,6 +38,7 @@ import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +66,31 @@ class MetadataStateTest {
                 .as("for the cleanup")
                 .isPresent();
         assertThat(job.getSubmission().getJobSubmitted().hasGraph()).isFalse();
+    }
+
+    @Test
+    void discardsAllRecordsOfStagesAtARestart() {
+        submitJob(1, "", "s3://b/out");
+        applyRecord(createRecord(1).setAccounting(JobReport.getDefaultInstance()));
+        applyRecord(createRecord(1).setCheckpointRepaired(CheckpointRepaired.getDefaultInstance()));
+        applyRecord(createRecord(1).setCheckpointSaved(CheckpointSaved.getDefaultInstance()));
+        completeStage(1, 0);
+        upgradeJob(1, List.of());
+        assertThat(completeStage(1, 0)).isEqualTo(RECORD_OUTCOME_REJECTED);
+
+        upgradeJob(1, List.of("reason"));
+
+        JobMetadata job = state.findJob(1).orElseThrow();
+        assertThat(job.getSubmission().getJobSubmitted().getUpgradedProtocolVersion()).isEqualTo(5);
+        assertThat(job.records())
+                .filteredOn(retained -> !retained.hasJobUpgraded())
+                .map(retained -> retained.getRecord().getRecordCase())
+                .containsExactly(
+                        MetadataRecord.RecordCase.JOB_SUBMITTED,
+                        MetadataRecord.RecordCase.ACCOUNTING);
+        assertThat(completeStage(1, 0)).isEqualTo(RECORD_OUTCOME_ACCEPTED);
+        decideCommit(1);
+        assertThat(upgradeJob(1, List.of("reason"))).isEqualTo(RECORD_OUTCOME_REJECTED);
     }
 
     @Test
@@ -313,7 +341,7 @@ class MetadataStateTest {
     }
 
     private void applyRandomRecord(Random random, long jobId) {
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(13)) {
             case 0, 1 -> submitJob(jobId, "key " + jobId, "s3://b/" + random.nextInt(5));
             case 2 -> decideCommit(jobId);
             case 3 ->
@@ -342,6 +370,7 @@ class MetadataStateTest {
                                     .setCheckpointSaved(
                                             CheckpointSaved.newBuilder()
                                                     .setStageIndex(random.nextInt(5))));
+            case 9 -> upgradeJob(jobId, List.of("reason"));
             default -> completeStage(jobId, random.nextInt(5));
         }
     }
@@ -379,6 +408,16 @@ class MetadataStateTest {
     private RecordOutcome endJob(long jobId, String jobState) {
         return applyRecord(
                 createRecord(jobId).setJobEnded(JobReport.newBuilder().setState(jobState)));
+    }
+
+    private RecordOutcome upgradeJob(long jobId, List<String> restartReasons) {
+        return applyProposal(
+                StateRecord.newBuilder()
+                        .setRecord(createRecord(jobId))
+                        .setJobUpgraded(
+                                JobUpgraded.newBuilder()
+                                        .setProtocolVersion(5)
+                                        .addAllRestartReasons(restartReasons)));
     }
 
     private void markCleaned(long jobId) {

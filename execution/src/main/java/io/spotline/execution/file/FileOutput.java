@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param branchName null outside branches
  * @param requiredKeys the keys that get a file without records, in text order
  * @param hasHeaders whether the side input of each operator is the output's {@link Header} records
- * @param isText whether {@code format} writes lines; null in a job whose file lists do not record
- *     that
+ * @param isText whether {@code format} writes lines
  */
 public record FileOutput<T>(
         String name,
@@ -34,7 +33,7 @@ public record FileOutput<T>(
         OutputFormat<T> format,
         List<String> requiredKeys,
         boolean hasHeaders,
-        @Nullable Boolean isText) {
+        boolean isText) {
     /** The key of all records of a layout with {@link Layout#hasSingleKey}. */
     public static final String SINGLE_KEY = "";
 

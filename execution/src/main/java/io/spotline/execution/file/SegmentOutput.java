@@ -20,9 +20,6 @@ final class SegmentOutput extends OutputStream {
     private static final int SEGMENT_BYTES = 32 << 20;
     // Bounds what the assembler of one file receives, and so the disk space that it needs.
     private static final long MAX_INLINE_BYTES_PER_FILE = 64L << 20;
-    // The recorded digests of earlier plans depend on their limit.
-    private static final long LEGACY_MAX_INLINE_BYTES_PER_FILE = 1L << 30;
-    private static final int MAX_LEGACY_PLAN_VERSION = 3;
 
     private final TaskContext task;
     private final String outputName;
@@ -80,14 +77,11 @@ final class SegmentOutput extends OutputStream {
         int crc32c = Crc32c.computeCrc(segment);
         length += segment.length;
         bufferedBytes = 0;
-        long maxFileBytes =
-                task.getPlanVersion() <= MAX_LEGACY_PLAN_VERSION
-                        ? LEGACY_MAX_INLINE_BYTES_PER_FILE
-                        : MAX_INLINE_BYTES_PER_FILE;
+
         long maxInlineBytes =
                 Math.min(
                         ObjectWriter.MIN_COPIED_BYTES - 1,
-                        maxFileBytes / task.getTask().getLayout().getTaskCount());
+                        MAX_INLINE_BYTES_PER_FILE / task.getTask().getLayout().getTaskCount());
         if (segment.length <= maxInlineBytes) {
             output.emit(
                     new FileItem(

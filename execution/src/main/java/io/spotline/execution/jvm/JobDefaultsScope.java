@@ -13,6 +13,7 @@ public final class JobDefaultsScope implements AutoCloseable {
     private JobDefaultsScope() {}
 
     public static synchronized JobDefaultsScope openScope() {
+        PortableMath.enablePortableMath();
         if (openScopeCount++ == 0) {
             processSettings = JvmSettings.captureSettings();
             JvmSettings.applyJobDefaults();

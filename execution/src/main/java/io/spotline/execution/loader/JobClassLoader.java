@@ -6,7 +6,6 @@ import io.spotline.api.Job;
 import io.spotline.execution.JobFrames;
 import io.spotline.execution.external.ExternalReads;
 import io.spotline.execution.external.ReadProbes;
-import io.spotline.execution.jvm.CommonPoolSize;
 import io.spotline.execution.jvm.EngineLibraries;
 import io.spotline.execution.jvm.JvmWideCalls;
 import io.spotline.execution.jvm.ReflectionGuard;
@@ -49,7 +48,6 @@ public final class JobClassLoader extends URLClassLoader
     private final ExternalReads externalReads;
     private volatile boolean observesReads;
     private volatile boolean mayChangeJvm;
-    private volatile boolean announcesParallelStreams;
 
     /**
      * Throws for an unreadable jar, which the superclass would report as a missing class.
@@ -77,11 +75,6 @@ public final class JobClassLoader extends URLClassLoader
         return externalReads;
     }
 
-    /** Makes a parallel stream count as a JVM-wide call; see {@link CommonPoolSize}. */
-    public void announceParallelStreams() {
-        announcesParallelStreams = true;
-    }
-
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
         if (name.startsWith("io.spotline.api.")
@@ -103,11 +96,7 @@ public final class JobClassLoader extends URLClassLoader
         byte[] original = jar.readEntry(entry);
         JvmWideCalls.findCall(original)
                 .ifPresent(call -> announceJvmWideCall(name + " refers to " + call));
-        if (announcesParallelStreams && CommonPoolSize.mayUseParallelStream(original)) {
-            announceJvmWideCall(
-                    name
-                            + " may use a parallel stream, and the job is from a release before 0.3.0");
-        }
+
         byte[] classFile = mayChangeJvm ? original : guardReflection(name, original);
         if (JAR_PATH_GETTERS.stream().anyMatch(new String(classFile, ISO_8859_1)::contains)) {
             jar.requireFileChecks();

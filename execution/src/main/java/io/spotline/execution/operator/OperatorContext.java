@@ -22,8 +22,6 @@ public record OperatorContext(
         @Nullable PositionGate gate,
         boolean isBehindCut,
         Rejection rejection) {
-    /** Up to release 0.3.0, a delayed record was listed with the file being read. */
-    private static final int MAX_LEGACY_PLAN_VERSION = 3;
 
     /** How the step lists a bad record, in a job that allows them. */
     public enum Rejection {
@@ -62,10 +60,7 @@ public record OperatorContext(
                 || rejection == Rejection.FORBIDDEN) {
             throw recordFailure(record, cause);
         }
-        boolean isFromCurrentFile =
-                task.getPlanVersion() <= MAX_LEGACY_PLAN_VERSION
-                        ? !isBehindCut
-                        : rejection == Rejection.BY_FILE;
+        boolean isFromCurrentFile = rejection == Rejection.BY_FILE;
         task.rejectRecord(name, isBehindCut, isFromCurrentFile, record, malformed);
     }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class CommandDirectory implements Closeable {
     private final OperatorContext context;
     private final Command command;
-    private final CommandLocale locale;
+
     private final Path root;
     private final Path workingDirectory;
     private final SideFiles sideFiles;
@@ -39,11 +39,10 @@ final class CommandDirectory implements Closeable {
     private @Nullable CommandProcess process;
     private @Nullable ChecksummedFile standardOutput;
 
-    CommandDirectory(OperatorContext context, Command command, CommandLocale locale)
-            throws IOException {
+    CommandDirectory(OperatorContext context, Command command) throws IOException {
         this.context = context;
         this.command = command;
-        this.locale = locale;
+
         root =
                 Files.createTempDirectory(
                         context.task().getEnvironment().getScratchDirectory(), "pipe");
@@ -87,7 +86,7 @@ final class CommandDirectory implements Closeable {
         }
         standardOutput = new ChecksummedFile(Files.write(root.resolve("stdout"), new byte[0]));
         Map<String, String> variables = new HashMap<>(System.getenv());
-        locale.applyToEnvironment(variables);
+        CommandLocale.applyToEnvironment(variables);
         context.task().startSignalSentinel();
         process =
                 new CommandProcess(

@@ -9,7 +9,6 @@ import io.spotline.api.InputFormat;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.format.sink.Utf8;
-import io.spotline.format.source.LegacyInputFormat;
 import io.spotline.format.source.SourceReader;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -51,7 +50,7 @@ final class GroupCall implements CommandCall {
 
     private final OperatorContext context;
     private final Object key;
-    private final boolean usesLegacyRules;
+
     private final CommandDirectory directory;
     private final Map<String, Object> fileKeysByInputName = new HashMap<>();
     private final Map<ChecksummedFile, FileChannel> channelsByInputFile = new LinkedHashMap<>();
@@ -62,11 +61,11 @@ final class GroupCall implements CommandCall {
     private volatile boolean isEnded;
 
     /** {@code key} describes the group in failures. */
-    GroupCall(OperatorContext context, Command command, boolean usesLegacyRules, Object key) {
-        this.usesLegacyRules = usesLegacyRules;
+    GroupCall(OperatorContext context, Command command, Object key) {
+
         this.context = context;
         this.key = key;
-        directory = runFileStep(() -> new CommandDirectory(context, command, CommandLocale.UTF_8));
+        directory = runFileStep(() -> new CommandDirectory(context, command));
         runFileStep(this::listFiles).forEach(this::addInputName);
     }
 
@@ -130,9 +129,7 @@ final class GroupCall implements CommandCall {
     private void runProcess(List<String> extraArguments) throws IOException {
         try (directory) {
             CommandProcess process = directory.startProcess(extraArguments);
-            if (!usesLegacyRules) {
-                process.includeBackgroundProcesses();
-            }
+            process.includeBackgroundProcesses();
             if (standardInput != null) {
                 try (InputStream input = standardInput.openStream()) {
                     process.writeStream(input);
@@ -158,9 +155,9 @@ final class GroupCall implements CommandCall {
     }
 
     @Override
-    public <R> void readFile(String fileName, InputFormat<R> fileFormat, Emitter<R> output) {
+    public <R> void readFile(String fileName, InputFormat<R> format, Emitter<R> output) {
         checkActive();
-        InputFormat<R> format = usesLegacyRules ? new LegacyInputFormat<>(fileFormat) : fileFormat;
+
         if (fileName.equals(STANDARD_STREAM)) {
             runFileAction(() -> directory.readStandardOutput(format, output));
             return;
@@ -206,7 +203,7 @@ final class GroupCall implements CommandCall {
 
     private boolean isInputFile(String name) {
         Object fileKey = fileKeysByInputName.get(name);
-        return fileKey != null && (usesLegacyRules || fileKey.equals(readFileKey(name)));
+        return fileKey != null && fileKey.equals(readFileKey(name));
     }
 
     private void addInputName(String name) {

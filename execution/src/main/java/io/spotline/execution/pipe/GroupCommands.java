@@ -14,10 +14,8 @@ public final class GroupCommands {
     private GroupCommands() {}
 
     public static <K, T, R> StageReader<R> createReader(
-            KeyDefinition<K, T> key,
-            Command command,
-            boolean usesLegacyRules,
-            GroupCommandFunction<K, T, R> function) {
+            KeyDefinition<K, T> key, Command command, GroupCommandFunction<K, T, R> function) {
+
         return (readerContext, stageOutput) -> {
             OperatorContext context =
                     new OperatorContext(
@@ -30,9 +28,7 @@ public final class GroupCommands {
                             key,
                             (groupKey, values, output) -> {
                                 Object description = new KeyedReaders.WithKey(groupKey);
-                                GroupCall call =
-                                        new GroupCall(
-                                                context, command, usesLegacyRules, description);
+                                GroupCall call = new GroupCall(context, command, description);
                                 try {
                                     function.apply(groupKey, values, call, output);
                                 } catch (Throwable cause) {

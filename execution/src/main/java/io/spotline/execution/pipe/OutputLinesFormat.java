@@ -20,8 +20,7 @@ public final class OutputLinesFormat implements InputFormat<String> {
 
     @Override
     public void readRecords(FileSplit split, Emitter<String> output) throws IOException {
-        try (LineReader lines =
-                split.usesLegacyRules() ? LineReader.open(split) : LineReader.openVerbatim(split)) {
+        try (LineReader lines = LineReader.openVerbatim(split)) {
             while (lines.readLine()) {
                 output.emit(lines.decodeLine());
             }

@@ -20,7 +20,7 @@ public final class PipeOperator<T, R> extends Operator<T> {
 
     private final OperatorContext context;
     private final Command command;
-    private final CommandLocale locale;
+
     private final Function<? super T, String> formatRecord;
     private final InputFormat<R> outputFormat;
     private final SerialEmitter<R> output;
@@ -34,13 +34,12 @@ public final class PipeOperator<T, R> extends Operator<T> {
     public PipeOperator(
             OperatorContext context,
             Command command,
-            CommandLocale locale,
             Function<? super T, String> formatRecord,
             InputFormat<R> outputFormat,
             Operator<R> output) {
         this.context = context;
         this.command = command;
-        this.locale = locale;
+
         this.formatRecord = formatRecord;
         this.outputFormat = outputFormat;
         this.output = new SerialEmitter<>(context, output);
@@ -108,7 +107,7 @@ public final class PipeOperator<T, R> extends Operator<T> {
     }
 
     private Batch startBatch() throws IOException {
-        CommandDirectory directory = new CommandDirectory(context, command, locale);
+        CommandDirectory directory = new CommandDirectory(context, command);
         return new Batch(directory, directory.startProcess(List.of()));
     }
 

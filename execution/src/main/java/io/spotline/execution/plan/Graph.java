@@ -28,7 +28,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -60,17 +59,12 @@ final class Graph {
                     CommandNodes.class,
                     GraphScatter.class,
                     SharedSideFiles.class);
-    // By method name and descriptor. Release 0.3.0 wrote these to the rejects output.
-    private static final Map<String, String> CALL_SITES_OF_0_3_0 =
-            Map.of(
-                    "readTsv(Ljava/lang/String;Ljava/lang/Class;)Lio/spotline/api/Dataset;",
-                    "Pipeline.java:60",
-                    "readCsv(Ljava/lang/String;Ljava/lang/Class;C)Lio/spotline/api/Dataset;",
-                    "Pipeline.java:75");
+    private static final int MIN_HEADER_DEFINITIONS_PLAN_VERSION = 4;
     private static final StackWalker STACK_WALKER =
             StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
-    final FormatVersion formatVersion;
+    /** See {@code StageGraph.plan_version}. */
+    final int planVersion;
 
     /** See {@code StageGraph.has_tsv_columns}. */
     boolean hasTsvColumns;
@@ -104,8 +98,8 @@ final class Graph {
     /** The branch that is being defined. */
     private volatile @Nullable BranchGraph branch;
 
-    Graph(FormatVersion formatVersion) {
-        this.formatVersion = formatVersion;
+    Graph(int planVersion) {
+        this.planVersion = planVersion;
     }
 
     /**
@@ -317,7 +311,9 @@ final class Graph {
         StageGraph.Builder declarations =
                 StageGraph.newBuilder()
                         .addAllCounterNames(counterNames)
-                        .setHasHeaderDefinitions(hasHeaderDefinitions);
+                        .setHasHeaderDefinitions(
+                                hasHeaderDefinitions
+                                        && planVersion >= MIN_HEADER_DEFINITIONS_PLAN_VERSION);
         return (rejectsOutput == null ? declarations : declarations.setRejectsOutput(rejectsOutput))
                 .build();
     }
@@ -424,7 +420,7 @@ final class Graph {
     }
 
     void addLineFormat(LineFormat<?> format) {
-        hasTsvColumns |= format.tracksValues() && !formatVersion.usesLegacyRules();
+        hasTsvColumns |= format.tracksValues();
     }
 
     String computeFingerprint() {
@@ -450,19 +446,12 @@ final class Graph {
     private String findCallSite() {
         return STACK_WALKER.walk(
                 frames ->
-                        frames.map(this::describeCallSite)
-                                .filter(Objects::nonNull)
+                        frames.filter(
+                                        frame ->
+                                                !API_IMPLEMENTATIONS.contains(
+                                                        frame.getDeclaringClass()))
+                                .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
                                 .findFirst()
                                 .orElseThrow());
-    }
-
-    /** Returns null for a frame of the API. */
-    private @Nullable String describeCallSite(StackWalker.StackFrame frame) {
-        if (!API_IMPLEMENTATIONS.contains(frame.getDeclaringClass())) {
-            return frame.getFileName() + ":" + frame.getLineNumber();
-        }
-        return formatVersion == FormatVersion.V1
-                ? CALL_SITES_OF_0_3_0.get(frame.getMethodName() + frame.getDescriptor())
-                : null;
     }
 }

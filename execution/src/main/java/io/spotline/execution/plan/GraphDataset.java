@@ -20,7 +20,6 @@ import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.operator.OutputFactory;
 import io.spotline.execution.operator.PartitionedLookup;
 import io.spotline.execution.operator.SinkOutput;
-import io.spotline.execution.pipe.CommandLocale;
 import io.spotline.execution.pipe.OutputLinesFormat;
 import io.spotline.execution.pipe.PipeOperator;
 import io.spotline.format.parquet.ParquetFormat;
@@ -155,17 +154,10 @@ final class GraphDataset<T> implements Dataset<T> {
     @Override
     public <R> Dataset<R> pipe(
             Command command, Function<? super T, String> formatRecord, InputFormat<R> format) {
-        CommandLocale locale =
-                graph.formatVersion == FormatVersion.V0 ? CommandLocale.ASCII : CommandLocale.UTF_8;
+
         OperatorFactory<T, R> factory =
                 (context, output) ->
-                        new PipeOperator<>(
-                                context,
-                                command,
-                                locale,
-                                formatRecord,
-                                graph.formatVersion.applyRules(format),
-                                output);
+                        new PipeOperator<>(context, command, formatRecord, format, output);
         GraphDataset<R> piped =
                 graph.addDataset(
                                 "pipe",

@@ -145,10 +145,7 @@ record GraphFileSink<S, T>(
 
     @Override
     public void write(OutputFormat<T> format) {
-        addOperators(
-                "write",
-                dataset.graph.formatVersion.usesLegacyRules() ? format.withLegacyRules() : format,
-                format);
+        addOperators("write", format, format);
     }
 
     @Override
@@ -212,9 +209,7 @@ record GraphFileSink<S, T>(
                         format,
                         requiredKeys,
                         getHeader != null,
-                        dataset.graph.formatVersion.usesLegacyRules()
-                                ? null
-                                : LineEncoder.isLineFormat(format));
+                        LineEncoder.isLineFormat(format));
         GraphDataset<S> records = dataset;
         GraphDataset<Header> headers = null;
         if (getHeader != null) {

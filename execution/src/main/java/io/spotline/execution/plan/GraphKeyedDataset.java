@@ -141,11 +141,7 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
                 graph.addDataset(
                                 "pipeByKey",
                                 new Operation.Keyed(
-                                        GroupCommands.createReader(
-                                                key,
-                                                command,
-                                                graph.formatVersion.usesLegacyRules(),
-                                                function)),
+                                        GroupCommands.createReader(key, command, function)),
                                 resultType,
                                 CommandNodes.addSideFiles(graph, shuffle, command),
                                 CommandNodes.describeCommand(command))

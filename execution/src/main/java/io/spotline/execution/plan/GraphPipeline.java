@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds sources to a {@link Graph}. */
 final class GraphPipeline implements Pipeline {
+    private static final int MIN_SPLIT_CSV_PLAN_VERSION = 3;
+
     // Transient, so that the digest of a function that captures the pipeline omits its state.
     private final transient Graph graph;
     private final Map<String, String> arguments;
@@ -76,7 +78,7 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T extends Record> Dataset<T> readTsv(String glob, Class<T> type) {
-        return readTsv(glob, type, graph.formatVersion.applyLiteralQuotes(TsvOptions.DEFAULT));
+        return readTsv(glob, type, TsvOptions.DEFAULT);
     }
 
     @Override
@@ -87,7 +89,7 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T extends Record> Dataset<T> readTsvWithHeader(String glob, Class<T> type) {
-        return readTsvWithHeader(glob, type, getDefaultTsvOptions());
+        return readTsvWithHeader(glob, type, TsvOptions.DEFAULT);
     }
 
     @Override
@@ -117,8 +119,7 @@ final class GraphPipeline implements Pipeline {
         InputFormat<T> format = unboundFormat.pinRelatedFiles(this, glob);
         StageReader<R> reader =
                 StageReaders.createFileReader(
-                        graph.formatVersion.applyRules(format),
-                        split -> createFunction.apply(SourceReader.getFileName(split)));
+                        format, split -> createFunction.apply(SourceReader.getFileName(split)));
         return addFileSource(glob, format, resultType, reader).addFunctions(format, createFunction);
     }
 
@@ -131,8 +132,7 @@ final class GraphPipeline implements Pipeline {
         InputFormat<T> format = unboundFormat.pinRelatedFiles(this, glob);
         StageReader<R> reader =
                 StageReaders.createFileReader(
-                        graph.formatVersion.applyRules(format),
-                        split -> createFunction.apply(InputSplits.getLogicalUri(split)));
+                        format, split -> createFunction.apply(InputSplits.getLogicalUri(split)));
         return addFileSource(glob, format, resultType, reader)
                 .addFunctions(format, createFunction, "with URI");
     }
@@ -156,7 +156,8 @@ final class GraphPipeline implements Pipeline {
     @Override
     public <T extends Record> InputFormat<T> createCsvFormat(Class<T> type, CsvOptions options) {
         // A split finds its first row by assuming that the rows before it are valid.
-        boolean isSplittable = graph.formatVersion != FormatVersion.V0 && !graph.allowsBadRecords();
+        boolean isSplittable =
+                graph.planVersion >= MIN_SPLIT_CSV_PLAN_VERSION && !graph.allowsBadRecords();
         return new CsvFormat<>(type, isSplittable ? options : options.withoutSplitting());
     }
 
@@ -192,7 +193,7 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T extends Record> List<T> loadTsv(String glob, Class<T> type) {
-        return loadTsv(glob, type, getDefaultTsvOptions());
+        return loadTsv(glob, type, TsvOptions.DEFAULT);
     }
 
     @Override
@@ -202,7 +203,7 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T extends Record> List<T> loadTsvWithHeader(String glob, Class<T> type) {
-        return loadTsvWithHeader(glob, type, getDefaultTsvOptions());
+        return loadTsvWithHeader(glob, type, TsvOptions.DEFAULT);
     }
 
     @Override
@@ -218,7 +219,7 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T> List<T> load(String glob, InputFormat<T> format) {
-        return getOpenInputs().loadRecords(glob, graph.formatVersion.applyRules(format));
+        return getOpenInputs().loadRecords(glob, format);
     }
 
     @Override
@@ -236,18 +237,9 @@ final class GraphPipeline implements Pipeline {
         return pinnedInputs.pinFiles(glob);
     }
 
-    private TsvOptions getDefaultTsvOptions() {
-        return graph.formatVersion == FormatVersion.V0
-                ? TsvOptions.DEFAULT.withLiteralQuotes()
-                : TsvOptions.DEFAULT;
-    }
-
     private <T> GraphDataset<T> addFileSource(String glob, InputFormat<T> format) {
         return addFileSource(
-                glob,
-                format,
-                format.getRecordType(),
-                StageReaders.createFileReader(graph.formatVersion.applyRules(format)));
+                glob, format, format.getRecordType(), StageReaders.createFileReader(format));
     }
 
     private <R> GraphDataset<R> addFileSource(
@@ -255,8 +247,7 @@ final class GraphPipeline implements Pipeline {
         if (glob.isBlank()) {
             throw new IllegalArgumentException("glob is empty");
         }
-        graph.hasHeaderDefinitions |=
-                !StageReaders.isBuiltIn(format) && !graph.formatVersion.usesLegacyRules();
+        graph.hasHeaderDefinitions |= !StageReaders.isBuiltIn(format);
         boolean isSplittable = format.isSplittable();
         Source source = Source.newBuilder().setGlob(glob).setSplittable(isSplittable).build();
         return graph.addDataset(

@@ -2,7 +2,6 @@ package io.spotline.execution.plan;
 
 import io.spotline.api.Job;
 import io.spotline.execution.InvalidJobException;
-import io.spotline.execution.jvm.CommonPoolSize;
 import io.spotline.execution.jvm.JobDefaultsScope;
 import io.spotline.execution.loader.JobClassLoader;
 import io.spotline.execution.loader.LoadedJob;
@@ -85,10 +84,7 @@ public final class JobLoader {
         } catch (IOException exception) {
             throw new InvalidJobException(jar + " is not a readable jar: " + exception, exception);
         }
-        if (context instanceof DefinitionContext.Worker(JobStart start)
-                && CommonPoolSize.needsJdkDefault(start)) {
-            classLoader.announceParallelStreams();
-        }
+
         if (context instanceof DefinitionContext.Worker(JobStart start)
                 && start.getGraph().getHasCommands()) {
             classLoader.observeReads();

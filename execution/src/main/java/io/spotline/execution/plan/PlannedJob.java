@@ -79,7 +79,7 @@ public final class PlannedJob implements LoadedJob {
         ClassLoader classLoader = job.getClass().getClassLoader();
         ClassLoader previousLoader = replaceContextClassLoader(classLoader);
         try {
-            Graph graph = new Graph(FormatVersion.findVersion(context));
+            Graph graph = new Graph(findPlanVersion(context));
             PinnedInputs pinnedInputs = context.createPinnedInputs();
             StageIdentifier identifier = new StageIdentifier();
             try {
@@ -93,9 +93,7 @@ public final class PlannedJob implements LoadedJob {
             Function<List<Node>, List<PlannedStage>> planStages =
                     nodes ->
                             Planner.planStages(
-                                    nodes,
-                                    findBroadcastLimit(graph, context),
-                                    findPlanVersion(context));
+                                    nodes, findBroadcastLimit(graph, context), graph.planVersion);
             JobScatters scatters =
                     new JobScatters(
                             graph,
@@ -115,8 +113,7 @@ public final class PlannedJob implements LoadedJob {
             List<PlannedStage> stages = planStages.apply(graph.listNodes());
             stageGraph
                     .addAllStages(graph.nameSourceStages(stages))
-                    .setPlanVersion(findPlanVersion(context))
-                    .setFormatVersion(graph.formatVersion.number)
+                    .setPlanVersion(graph.planVersion)
                     .setHasDefaultBroadcastLimit(graph.hasDefaultBroadcastLimit())
                     .setHasTsvColumns(graph.hasTsvColumns)
                     .setHasCommands(
@@ -152,7 +149,11 @@ public final class PlannedJob implements LoadedJob {
                         throw new DefinitionMismatchException(difference);
                     }
 
-                    stageGraph.addAllStageIdentities(start.getGraph().getStageIdentitiesList());
+                    // The tasks report the side outputs that the leader expects.
+                    stageGraph
+                            .addAllStageIdentities(start.getGraph().getStageIdentitiesList())
+                            .setHasTsvColumns(start.getGraph().getHasTsvColumns())
+                            .setHasHeaderDefinitions(start.getGraph().getHasHeaderDefinitions());
                     if (start.getGraph().getHasCommands()) {
                         stageGraph.setHasCommands(true);
                     }

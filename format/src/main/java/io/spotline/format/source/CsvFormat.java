@@ -53,7 +53,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
         Header header;
         try (CsvRows rows = new CsvRows(split.getWholeFile(), options, /* isProbe= */ false)) {
             rows.findFirstLine();
-            header = readHeader(rows, split.usesLegacyRules());
+            header = readHeader(rows);
             if (header == null) {
                 return;
             }
@@ -89,7 +89,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
     }
 
     /** Returns null for a file that has only blank lines. */
-    private @Nullable Header readHeader(CsvRows rows, boolean usesLegacyRules) throws IOException {
+    private @Nullable Header readHeader(CsvRows rows) throws IOException {
         boolean isAtFileStart = options.section().isEmpty();
         if (!isAtFileStart) {
             skipToSection(rows, options.section().orElseThrow());
@@ -98,7 +98,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
         if (!options.hasHeader()) {
             int columnCount = parser.getComponentNames().size();
             return new Header(
-                    new CsvLayout(options, columnCount, usesLegacyRules),
+                    new CsvLayout(options, columnCount),
                     IntStream.range(0, columnCount).boxed().toList(),
                     isAtFileStart,
                     hasQuotedTitle);
@@ -109,7 +109,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
                 int columnCount =
                         options.section().isPresent() ? rows.countFilledFields() : names.size();
                 return new Header(
-                        new CsvLayout(options, columnCount, usesLegacyRules),
+                        new CsvLayout(options, columnCount),
                         IntStream.of(parser.findFieldIndexes(names)).boxed().toList(),
                         isAtFileStart,
                         hasQuotedTitle);
@@ -172,9 +172,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
         while (rows.readRow()) {
             if (hasSections
                     && isSectionTitle(rows)
-                    && (header.hasQuotedTitle()
-                            || !rows.hasOptionalQuotes(0)
-                            || split.usesLegacyRules())) {
+                    && (header.hasQuotedTitle() || !rows.hasOptionalQuotes(0))) {
                 rejectRepeatedSection(rows, options.section().orElseThrow());
                 return;
             }

@@ -8,7 +8,7 @@ import io.spotline.api.MalformedRecordException;
  *
  * @param columnCount from the header or, without one, from the record type
  */
-record CsvLayout(CsvOptions options, int columnCount, boolean usesLegacyRules) {
+record CsvLayout(CsvOptions options, int columnCount) {
     boolean skipsRow(CsvRows row) {
         boolean isSingleField = row.getFieldCount() == 1;
         return (row.countFilledFields() == 0
@@ -22,7 +22,7 @@ record CsvLayout(CsvOptions options, int columnCount, boolean usesLegacyRules) {
      * section, such a row is padding.
      */
     private boolean keepsQuotedEmptyValue() {
-        return columnCount == 1 && options.section().isEmpty() && !usesLegacyRules;
+        return columnCount == 1 && options.section().isEmpty();
     }
 
     /**

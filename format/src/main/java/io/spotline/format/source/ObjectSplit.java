@@ -22,40 +22,20 @@ record ObjectSplit(
         long memoryBudgetBytes,
         @Nullable BiConsumer<byte[], MalformedRecordException> rejectHandler,
         List<InputSplit> laterObjects,
-        Consumer<HeaderDefinition> definitionHandler,
-        boolean usesLegacyRules)
+        Consumer<HeaderDefinition> definitionHandler)
         implements FileSplit {
     ObjectSplit(
             InputSplit split,
             @Nullable InputSplit firstObject,
             TrackingOpener opener,
             long memoryBudgetBytes) {
-        this(split, firstObject, opener, memoryBudgetBytes, null, List.of(), _ -> {}, false);
-    }
-
-    ObjectSplit withLegacyRules() {
-        return new ObjectSplit(
-                split,
-                firstObject,
-                opener,
-                memoryBudgetBytes,
-                rejectHandler,
-                laterObjects,
-                definitionHandler,
-                true);
+        this(split, firstObject, opener, memoryBudgetBytes, null, List.of(), _ -> {});
     }
 
     /** Returns another range of the same object, whose bad records fail the task. */
     private ObjectSplit withRange(InputSplit range) {
         return new ObjectSplit(
-                range,
-                firstObject,
-                opener,
-                memoryBudgetBytes,
-                null,
-                List.of(),
-                definitionHandler,
-                usesLegacyRules);
+                range, firstObject, opener, memoryBudgetBytes, null, List.of(), definitionHandler);
     }
 
     @Override
@@ -120,8 +100,7 @@ record ObjectSplit(
                                         /* memoryBudgetBytes= */ 0,
                                         null,
                                         List.of(),
-                                        definitionHandler,
-                                        /* usesLegacyRules= */ false))
+                                        definitionHandler))
                 .toList();
     }
 

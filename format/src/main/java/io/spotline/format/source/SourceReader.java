@@ -75,8 +75,7 @@ public final class SourceReader {
                         memoryBudgetBytes,
                         rejectHandler,
                         laterObjects,
-                        definitionHandler,
-                        /* usesLegacyRules= */ false),
+                        definitionHandler),
                 format,
                 output);
     }
@@ -141,8 +140,7 @@ public final class SourceReader {
                             /* memoryBudgetBytes= */ 0,
                             null,
                             laterObjects,
-                            definitions::addDefinition,
-                            /* usesLegacyRules= */ false),
+                            definitions::addDefinition),
                     format,
                     output);
         }

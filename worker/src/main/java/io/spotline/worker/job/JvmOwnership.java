@@ -102,25 +102,6 @@ public final class JvmOwnership {
         return request.getIsGranted();
     }
 
-    /**
-     * Replaces the JVM of its owner unless it has the JDK's default size of the common pool.
-     * Returns false if that is necessary but not allowed.
-     */
-    boolean requireDefaultPoolSize() {
-        if (!supervisor.isPresent()
-                || supervisor
-                        .getPredecessor()
-                        .filter(predecessor -> predecessor.record().getNextUsesDefaultPoolSize())
-                        .isPresent()) {
-            return true;
-        }
-        if (leaks.isRestartAllowed()) {
-            supervisor.getCrashRecord().requestDefaultPoolSize();
-            supervisor.replaceJvm(ownerJobId);
-        }
-        return false;
-    }
-
     private boolean isClaimable(long jobId) {
         return ownerJobId == 0
                 && !refusedRequestsByJobId.containsKey(jobId)

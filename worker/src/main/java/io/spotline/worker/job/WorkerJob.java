@@ -1,7 +1,6 @@
 package io.spotline.worker.job;
 
 import io.spotline.execution.TaskFailedException;
-import io.spotline.execution.jvm.CommonPoolSize;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.format.source.SideFileSet;
 import io.spotline.plan.StageLookup;
@@ -306,10 +305,7 @@ public final class WorkerJob {
     /** Job code can catch the exception of {@link #claimJvm}, so no later result may be used. */
     private boolean claimJvmOrAbortAttempts(String reason) {
         boolean isGranted =
-                !isEnded
-                        && services.ownership().claimJvm(getDefinition().getJobId(), reason)
-                        && (!CommonPoolSize.needsJdkDefault(start)
-                                || services.ownership().requireDefaultPoolSize());
+                !isEnded && services.ownership().claimJvm(getDefinition().getJobId(), reason);
         if (!isGranted) {
             abortAttempts(TaskFailures.createJvmRefusal());
         }

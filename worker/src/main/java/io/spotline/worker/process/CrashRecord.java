@@ -54,11 +54,6 @@ public final class CrashRecord {
         record.setDiscardedSlotSeconds(slotSeconds);
     }
 
-    /** Sets {@code ProcessRecord.next_uses_default_pool_size} for the next write. */
-    public synchronized void requestDefaultPoolSize() {
-        record.setNextUsesDefaultPoolSize(true);
-    }
-
     /** Sets the jobs whose code is in this JVM, and the job that owns the next JVM or 0. */
     public synchronized void setJobs(Collection<Long> loadedJobIds, long nextOwnerJobId) {
         record.clearLoadedJobIds()

@@ -3,7 +3,6 @@ package io.spotline.worker.process;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.spotline.execution.jvm.CommonPoolSize;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.ProcessCrash;
 import io.spotline.protocol.message.ProcessRecord;
@@ -67,9 +66,7 @@ public final class Supervisor {
             Files.write(Path.of(recordPath), new byte[0]);
             throw e;
         }
-        if (record != null && record.getNextUsesDefaultPoolSize()) {
-            CommonPoolSize.restoreJdkDefault();
-        }
+
         return new Supervisor(
                 new RandomAccessFile(recordPath, "rw"),
                 record == null ? null : examinePredecessor(record));

@@ -1,7 +1,6 @@
 package io.spotline.worker.transfer;
 
 import io.spotline.execution.external.ExternalValues;
-import io.spotline.execution.external.LegacyProgramDigester;
 import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.message.JobFiles;
 import io.spotline.protocol.message.JobStart;
@@ -137,7 +136,7 @@ public final class RetainedFiles {
         ReuseOrder order = start.getReuseOrder();
         services.getLoop()
                 .runBlocking(
-                        () -> digestPrograms(start),
+                        () -> digestPrograms(order),
                         programDigests -> {
                             if (!job.isEnded()) {
                                 job.reportEvent(
@@ -150,17 +149,8 @@ public final class RetainedFiles {
                         });
     }
 
-    private static List<Long> digestPrograms(JobStart start) {
-        ReuseOrder order = start.getReuseOrder();
-        if (start.getGraph().getPlanVersion() == LegacyProgramDigester.PLAN_VERSION) {
-            return order.getStageIndexesList().stream()
-                    .map(start.getGraph()::getStageIdentities)
-                    .map(
-                            identity ->
-                                    LegacyProgramDigester.digestPrograms(
-                                            identity.getCommandArgumentsList()))
-                    .toList();
-        }
+    private static List<Long> digestPrograms(ReuseOrder order) {
+
         List<Long> digests = new ArrayList<>();
         for (int row = 0; row < order.getStageIndexesCount(); row++) {
             List<String> names = order.getCommandFiles(row).getFileNamesList();
