@@ -116,10 +116,6 @@ class RetentionCheckTest(HistoryTestCase):
         self.submission.kind = "resumable_failing_mutable"
         self.assert_violation("resumption", "reuses stages=[0]")
 
-    def test_rejects_other_jar_without_rerun_stages(self) -> None:
-        self.resuming.jar_variant = 1
-        self.assert_violation("resumption", "accepted with another jar")
-
     def test_rejects_resumption_without_reuse(self) -> None:
         self.resuming_report["reused_stages"] = []
         self.assert_violation("resumption", "does not reuse")

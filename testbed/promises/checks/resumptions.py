@@ -45,21 +45,14 @@ def check_resumption(timeline: Timeline) -> Iterator[str]:
             if job.list_reused_stages():
                 yield f"{job} reuses stages, although it resumes no job"
             continue
-        lacks_rerun = (
-            job.submission.identify_jar() != source.submission.identify_jar()
-            and not job.submission.rerun_stages
-        )
         for call in job.select_calls("submit", 409):
             if (
                 call.code == "not_resumable"
-                and not lacks_rerun
                 and call.end < source.get_release_time() - EXPIRY_TOLERANCE_SECONDS
             ):
                 yield f"{job} was refused, although {source} retained data: {call.message}"
         if not job.ids:
             continue
-        if lacks_rerun:
-            yield f"{job} was accepted with another jar, and without rerun_stages"
         if job.submission.time > source.get_deletion_reply_time():
             yield f"{job} was accepted after the deletion of the data of {source}"
         changed_stage = find_first_changed_stage(job, source)

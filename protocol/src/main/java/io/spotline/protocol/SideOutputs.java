@@ -1,6 +1,7 @@
 package io.spotline.protocol;
 
 import com.google.protobuf.ByteString;
+import io.spotline.protocol.message.DependencySummary;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.RejectedRecord;
@@ -45,24 +46,28 @@ public final class SideOutputs {
     public static SideOutput sumParts(Iterable<SideOutput> parts) {
         Map<String, Long> counters = new TreeMap<>();
         List<RejectedRecord> records = new ArrayList<>();
-        Map<String, Long> fileDigests = new TreeMap<>();
+        List<DependencySummary> summaries = new ArrayList<>();
         DefinitionSet definitions = new DefinitionSet();
         SideOutput.Builder sum = SideOutput.newBuilder();
         for (SideOutput part : parts) {
             if (part.hasTsvColumns()) {
                 sum.setTsvColumns(mergeColumns(sum.getTsvColumns(), part.getTsvColumns()));
             }
-            ProgramVersions.addDigests(fileDigests, part.getFileDigestsMap());
+            if (part.hasDependencies()) {
+                summaries.add(part.getDependencies());
+            }
             part.getCountersMap().forEach((name, value) -> counters.merge(name, value, Long::sum));
             records.addAll(part.getRejectedRecordsList());
             part.getHeaderDefinitionsList().forEach(definitions::addDefinition);
+        }
+        if (!summaries.isEmpty()) {
+            sum.setDependencies(DependencyRecords.combineSummaries(summaries));
         }
         counters.values().removeIf(value -> value == 0);
         // How the two groups interleave depends on the task's ranges, but the order of each does
         // not.
         records.sort(Comparator.comparing(RejectedRecord::getIsBehindCut));
         return sum.putAllCounters(counters)
-                .putAllFileDigests(fileDigests)
                 .addAllRejectedRecords(records)
                 .addAllHeaderDefinitions(definitions.listDefinitions())
                 .build();

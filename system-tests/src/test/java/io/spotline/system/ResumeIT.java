@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.cli.client.JobSubmission;
-import io.spotline.cli.error.ExitCode;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
@@ -16,7 +15,6 @@ import io.spotline.protocol.message.StageReport;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.output.OutputReader;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -193,12 +191,6 @@ class ResumeIT {
                                 "--resume",
                                 failed.getJobId()));
 
-        assertThat(
-                        launcher.runCommand(command.toArray())
-                                .expectExitCode(ExitCode.REFUSED.getNumber())
-                                .errors())
-                .contains("another jar", "--rerun");
-        command.addAll(List.of("--rerun", "format"));
         String jobId =
                 launcher.checkCommand(command.toArray()).parseJson().get("job_id").getAsString();
 
@@ -217,7 +209,7 @@ class ResumeIT {
                 .contains(
                         "resumes job " + failed.getJobId(),
                         "gave the same records",
-                        "--rerun names it");
+                        "the code of its functions has changed");
 
         assertThat(launcher.checkCommand("retained", "list").output())
                 .contains(failed.getJobId())
@@ -374,7 +366,7 @@ class ResumeIT {
     }
 
     @Test
-    void changedFileThatAFunctionReadsFailsTheJob() throws Exception {
+    void changedFileThatAFunctionReadsRerunsItsStage() throws Exception {
         job.writeFile("outlier", "");
         // A sample would not notice this.
         Path jar =
@@ -388,7 +380,7 @@ class ResumeIT {
         assertThat(findStage(resumed, "hash").getReused()).isTrue();
         job.writeFile("outlier", "1");
 
-        checkStaleReuse(previous, jar, "hash", "has changed on the workers");
+        checkRerun(resumeChangedJob(previous, jar, Map.of()), "hash", "outlier has changed");
     }
 
     @Test
@@ -430,30 +422,32 @@ class ResumeIT {
     }
 
     @Test
-    void changedProgramFailsTheJob() throws Exception {
+    void changedProgramRerunsItsStageAndTheDescendants() throws Exception {
         Path jar = fixture.buildFixedJar();
         JobReport previous = completeRetainedJob(jar);
         job.writeProgram("$((value == 32 ? 0 : value))");
 
-        checkStaleReuse(previous, jar, "tool", "has changed on the workers");
+        JobReport resumed = resumeChangedJob(previous, jar, Map.of());
+
+        checkRerun(resumed, "tool", "tool.sh has changed");
+        assertThat(resumed.getStages(findStage(resumed, "tool").getStageIndex() + 1).getReused())
+                .isFalse();
+        assertThat(findStage(resumed, "hash").getReused()).isTrue();
     }
 
-    /** A digest of the argument, a sparse file of 2 TiB, would exceed the timeout. */
     @Test
-    void jobWithoutRetentionDigestsNoFileOfItsCommands() throws Exception {
-        try (var file = new RandomAccessFile(job.directory.resolve("unread.bin").toFile(), "rw")) {
-            file.setLength(2L << 40);
-        }
+    void untracedCommandRunsAgain() throws Exception {
         Path jar =
                 job.buildJar(
                         ResumableJob.BUG,
                         ResumableJob.FIX,
-                        "\"/tool.sh\"",
-                        "\"/tool.sh\", directory + \"/unread.bin\"");
+                        "\"/tool.sh\")",
+                        "\"/tool.sh\").withoutTracing()");
 
-        fixture.checkFixedOutput(
-                fixture.completeJob(
-                        jar, createOptions("lineage").setRetentionSeconds(0), Map.of()));
+        JobReport resumed =
+                fixture.completeJob(jar, createResumeOptions(completeRetainedJob(jar)), Map.of());
+
+        checkRerun(resumed, "tool", "withoutTracing");
     }
 
     @Test
@@ -466,13 +460,11 @@ class ResumeIT {
         fixture.checkFixedOutput(resumed);
 
         job.writeProgram("$((value == 32 ? 0 : value))");
-        JobReport stale =
-                cluster.awaitState(fixture.submitJob(jar, options, Map.of()), JobStates.FAILED);
-        assertThat(stale.getFailure().getMessage()).contains("has changed on the workers");
+        checkRerun(fixture.completeJob(jar, options, Map.of()), "tool", "tool.sh has changed");
     }
 
     @Test
-    void changedProgramInTheArgumentsOfRunCommandFailsTheJob() throws Exception {
+    void changedProgramInTheArgumentsOfRunCommandRerunsItsStage() throws Exception {
         Path jar =
                 job.buildJar(
                         ResumableJob.BUG,
@@ -495,26 +487,29 @@ class ResumeIT {
         assertThat(findStage(resumed, "tool").getReused()).isTrue();
         job.writeProgram("$((value == 32 ? 0 : value))");
 
-        checkStaleReuse(previous, jar, "tool", "has changed on the workers");
+        checkRerun(resumeChangedJob(previous, jar, Map.of()), "tool", "tool.sh has changed");
     }
 
-    private void checkStaleReuse(JobReport previous, Path jar, String operatorName, String evidence)
-            throws Exception {
-        JobReport stale =
-                cluster.awaitState(
-                        fixture.submitJob(jar, createResumeOptions(previous, "format"), Map.of()),
-                        JobStates.FAILED);
-        String stageIndex = Integer.toString(findStage(previous, operatorName).getStageIndex());
+    @Test
+    void secondResumptionUsesTheRecordsOfTheFirstJobUntilTheyAreLost() throws Exception {
+        Path jar = fixture.buildFixedJar();
+        JobReport first = completeRetainedJob(jar);
+        JobReport second =
+                fixture.completeJob(
+                        jar, createResumeOptions(first).setRetainsCompleted(true), Map.of());
+        cluster.client.deleteRetainedData(first.getJobId());
+        JobReport third = fixture.completeJob(jar, createResumeOptions(second), Map.of());
+        assertThat(findStage(third, "tool").getReused()).isTrue();
 
-        assertThat(stale.getFailure().getMessage())
-                .contains(evidence)
-                .endsWith("--rerun " + stageIndex);
-        assertThatThrownBy(() -> fixture.submitJob(jar, createResumeOptions(stale), Map.of()))
-                .hasMessageContaining("resume job " + previous.getJobId());
-        checkRerun(
-                resumeChangedJob(previous, jar, Map.of(), stageIndex),
-                operatorName,
-                "--rerun names it");
+        cluster.store.deleteObjects(
+                fixture.listObjects(first).stream()
+                        .map(ObjectInfo::uri)
+                        .filter(uri -> uri.contains("/dependencies/"))
+                        .toList());
+
+        JobReport fourth = fixture.completeJob(jar, createResumeOptions(second), Map.of());
+        checkRerun(fourth, "tool", "is missing or damaged");
+        fixture.checkFixedOutput(fourth);
     }
 
     @Test

@@ -50,7 +50,8 @@ class ResumeRecoveryIT {
                     .isPositive();
 
             for (ObjectInfo object : fixture.listObjects(failed)) {
-                if (object.uri().contains("/checkpoints/")) {
+                if (object.uri().contains("/checkpoints/")
+                        && !object.uri().contains("/dependencies/")) {
                     cluster.store.putBytes(object.uri(), new byte[(int) object.length()]);
                 }
             }
@@ -180,7 +181,7 @@ class ResumeRecoveryIT {
                                                                 ResumableJob.BUG,
                                                                 ResumableJob.FIX)),
                                                 options,
-                                                List.of("--resume", jobId, "--rerun", "format"))
+                                                List.of("--resume", jobId))
                                         .flatMap(List::stream)
                                         .toArray())
                         .parseJson();

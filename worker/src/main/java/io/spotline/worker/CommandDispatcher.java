@@ -3,6 +3,7 @@ package io.spotline.worker;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.CompletedStages;
+import io.spotline.protocol.message.DependencyCheck;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LocationUpdate;
@@ -33,6 +34,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -161,6 +163,10 @@ public final class CommandDispatcher {
         message.getTasksList().forEach(this::startTask);
         message.getShardOrdersList().forEach(this::applyShardOrder);
         message.getTransfersList().forEach(this::startTransfer);
+        for (DependencyCheck check : message.getDependencyChecksList()) {
+            Optional.ofNullable(jobsById.get(check.getJobId()))
+                    .ifPresent(job -> job.checkDependencies(check));
+        }
         message.getRetainedUploadsList().forEach(retainedFiles::startUpload);
         message.getSplitsList()
                 .forEach(
@@ -257,7 +263,7 @@ public final class CommandDispatcher {
             }
         }
         if (start.hasReuseOrder()) {
-            retainedFiles.reuseFiles(job, start);
+            retainedFiles.reuseFiles(job, start.getReuseOrder());
         }
     }
 

@@ -19,7 +19,7 @@ final class RetentionOptions {
             names = "--rerun",
             paramLabel = "STAGE",
             description =
-                    "With --resume: a stage's index, or the name of a stage or operator, from which everything runs again. Required with another jar.")
+                    "With --resume: a stage's index, or the name of a stage or operator, from which everything runs again.")
     private List<String> rerunStages = new ArrayList<>();
 
     @Option(

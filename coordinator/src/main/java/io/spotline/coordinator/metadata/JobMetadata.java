@@ -1,7 +1,9 @@
 package io.spotline.coordinator.metadata;
 
+import io.spotline.plan.Resumptions;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
@@ -24,6 +26,17 @@ public record JobMetadata(List<StateRecord> records) {
 
     public JobDefinition getDefinition() {
         return getSubmission().getJobSubmitted().getDefinition();
+    }
+
+    /**
+     * Returns the submission of an unfinished job, without the reuse that its check has excluded.
+     */
+    public JobSubmitted getCheckedSubmission() {
+        JobSubmitted submission = getSubmission().getJobSubmitted();
+        return findRecord(RecordCase.DEPENDENCY_CHANGES)
+                .map(record -> Resumptions.applyChanges(submission, record.getDependencyChanges()))
+                .map(resumption -> submission.toBuilder().setResumption(resumption).build())
+                .orElse(submission);
     }
 
     /** Returns the latest record of {@code kind}. */

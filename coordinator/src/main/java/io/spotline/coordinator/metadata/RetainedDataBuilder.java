@@ -44,7 +44,7 @@ public final class RetainedDataBuilder {
 
     /** Returns empty if the job, whose {@code records} precede {@code end}, retains nothing. */
     static Optional<RetainedData> buildData(List<StateRecord> records, MetadataRecord end) {
-        JobSubmitted submission = records.getFirst().getRecord().getJobSubmitted();
+        JobSubmitted submission = new JobMetadata(records).getCheckedSubmission();
         JobOptions options = submission.getOptions();
         String state = end.getJobEnded().getState();
         if (options.getRetentionSeconds() == 0

@@ -344,6 +344,7 @@ final class RetainedJob {
                     OUTPUT_FOUND,
                     OUTPUT_MARKED,
                     PUBLICATION_STATE,
+                    DEPENDENCY_CHANGES,
                     REUSE_CHECKED,
                     DATA_SAVED,
                     DATA_RELEASED ->

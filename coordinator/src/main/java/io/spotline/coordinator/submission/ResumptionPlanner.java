@@ -1,13 +1,15 @@
 package io.spotline.coordinator.submission;
 
+import static io.spotline.plan.Resumptions.createRerun;
+
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.RetainedDataBuilder;
-import io.spotline.plan.ConditionalStages;
+import io.spotline.plan.Resumptions;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
-import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.RetainedResults;
+import io.spotline.protocol.message.DependencySummary;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
@@ -138,32 +140,16 @@ public final class ResumptionPlanner {
         if (data.getReleaseDigest() != RetainedDataBuilder.digestRelease(submission.getGraph())) {
             throw createRefusal(sourceId, "another release of Spotline has planned it");
         }
-        JobDefinition job = submission.getDefinition();
-        if (!hasRerunStages()
-                && !(job.getJarSha256().equalsIgnoreCase(source.getJarSha256())
-                        && job.getClassName().equals(source.getClassName()))) {
-            throw createRefusal(
-                    sourceId,
-                    "it has another jar or class; name the first stages that the change affects with --rerun STAGE. Its stages are "
-                            + listSourceStages());
-        }
         for (String name : submission.getOptions().getRerunStagesList()) {
             markRerunStages(name);
         }
         Set<Long> ownerJobIds = new TreeSet<>();
         for (int index = 0; index < stages.size(); index++) {
-            StageReuse reuse = planStage(index);
-            resumption.addStages(reuse);
-            if (!reuse.hasResult()) {
-                RetainedResults.findSegmentStage(stages.get(index).getPlan(), submission.getGraph())
-                        .stream()
-                        .filter(producerIndex -> resumption.getStages(producerIndex).hasResult())
-                        .forEach(
-                                producerIndex ->
-                                        resumption.setStages(
-                                                producerIndex,
-                                                createRerun("its files must be assembled again")));
-            }
+            Resumptions.addStage(resumption, submission.getGraph(), planStage(index));
+        }
+        for (DependencySummary summary :
+                Resumptions.listDependencies(resumption.build()).values()) {
+            summary.getRecordIdsList().forEach(id -> ownerJobIds.add(id.getOwnerJobId()));
         }
         for (StageReuse reuse : resumption.getStagesList()) {
             if (reuse.getResult().hasStoredFiles()) {
@@ -171,10 +157,6 @@ public final class ResumptionPlanner {
             }
         }
         return resumption.setSourceJobId(source.getJobId()).addAllOwnerJobIds(ownerJobIds).build();
-    }
-
-    private boolean hasRerunStages() {
-        return submission.getOptions().getRerunStagesCount() > 0;
     }
 
     private void markRerunStages(String name) throws RequestRefusedException {
@@ -227,22 +209,18 @@ public final class ResumptionPlanner {
             return createRerun(
                     "the digests of an earlier release do not prove that it is unchanged");
         }
+        Optional<StageReuse> inputRerun =
+                Resumptions.findInputRerun(resumption, submission.getGraph());
+        if (inputRerun.isPresent()) {
+            return inputRerun.get();
+        }
         RetainedStage stage = stages.get(index);
         if (stage.getPlan().getIsTemplate() || stage.getPlan().hasGather()) {
             return createRerun("the branches of a scatter are not reused");
         }
         Stage.Builder plan = stage.getPlan().toBuilder();
         for (StageInput.Builder input : plan.getInputsBuilderList()) {
-            StageReuse producer = resumption.getStages(input.getStageIndex());
-            if (!producer.hasResult()) {
-                // Reports omit the skipped stages of a lookup, so its own stage gets their reason.
-                return ConditionalStages.isConditional(stages.get(input.getStageIndex()).getPlan())
-                        ? producer
-                        : createRerun(
-                                "its input, stage %d, is not reused"
-                                        .formatted(input.getStageIndex()));
-            }
-            input.setStageIndex(producer.getSourceStageIndex());
+            input.setStageIndex(resumption.getStages(input.getStageIndex()).getSourceStageIndex());
         }
         RetainedStage content = describeContent(stage, plan.build());
         Integer sourceIndex =
@@ -323,10 +301,6 @@ public final class ResumptionPlanner {
         return true;
     }
 
-    private static StageReuse createRerun(String reason) {
-        return StageReuse.newBuilder().setReason(reason).build();
-    }
-
     /** Returns what must be equal. {@code plan} refers to the stages of the resumed job. */
     private static RetainedStage describeContent(RetainedStage stage, Stage plan) {
         return stage.toBuilder()
@@ -402,12 +376,8 @@ public final class ResumptionPlanner {
             doubt =
                     "an argument or a loaded file has changed, and may reach operator '%s' through a library or a value that cannot be compared"
                             .formatted(identity.getOpaqueOperatorName());
-        } else if ((identity.getHasCommand() || identity.getReaderNamesCount() > 0)
-                && previous.getResult().hasCompletion()
-                && completion.getProgramDigestsCount() != 1) {
-            doubt =
-                    "its functions or commands used something that cannot be compared, such as a directory, a process, the network, several versions of a file or variable, or over %d files"
-                            .formatted(ProgramVersions.MAX_FILE_COUNT);
+        } else if (!completion.getSideOutput().getDependencies().getUnprovenReason().isEmpty()) {
+            doubt = completion.getSideOutput().getDependencies().getUnprovenReason();
         }
         return Optional.ofNullable(doubt);
     }

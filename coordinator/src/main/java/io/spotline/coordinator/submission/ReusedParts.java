@@ -41,8 +41,12 @@ public final class ReusedParts {
                                             candidate.getOutputName().equals(plan.getOutputName()))
                             .findAny()
                             .orElseThrow();
-            for (int partIndex = 0; partIndex < output.getObjectIdsCount(); partIndex++) {
-                // A part that has been rebuilt has another object id.
+            int partCount =
+                    Math.min(
+                            output.getObjectIdsCount(), result.getCompletion().getObjectIdsCount());
+            for (int partIndex = 0; partIndex < partCount; partIndex++) {
+                // A part that has been rebuilt, or whose stage has run again, has another object
+                // id.
                 if (output.getObjectIds(partIndex)
                         == result.getCompletion().getObjectIds(partIndex)) {
                     sourceUrisByPart.put(new PartId(plan.getOutputName(), partIndex), sourceUri);

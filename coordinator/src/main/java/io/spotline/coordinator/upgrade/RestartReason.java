@@ -35,7 +35,7 @@ enum RestartReason {
             "rejected records name other inputs and operators",
             job -> job.submission().getGraph().hasRejectsOutput()),
     REUSED_STAGES(
-            3,
+            4,
             "the equality of its reused stages is not proven",
             job -> job.submission().hasResumption()),
     MATH_INTRINSICS(

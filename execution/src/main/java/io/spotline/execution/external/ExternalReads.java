@@ -1,8 +1,12 @@
 package io.spotline.execution.external;
 
-import static io.spotline.protocol.ProgramVersions.UNPROVEN_NAME;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_CONTENT;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_HASHED_PATH;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_PROPERTY;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_TYPE;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_VARIABLE;
 
-import io.spotline.protocol.ProgramVersions;
+import io.spotline.protocol.message.DependencyKind;
 import java.io.File;
 import java.lang.classfile.ClassFile;
 import java.lang.invoke.MethodType;
@@ -10,41 +14,39 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.net.URL;
 import java.nio.file.FileSystems;
-import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the classes of one loader have read so far, as names of {@link ExternalValues}. A
- * <i>reader</i> is the method that made the call, as {@code class.method}.
+ * What the classes of one loader have read so far. A <i>reader</i> is the method that made the
+ * call, as {@code class.method}.
  */
 public final class ExternalReads {
     /** The reader that stands for code without probes, which any stage may have run. */
     private static final String ANY_READER = "";
 
-    /** A digest reads the whole file, of which the job may need only a small part. */
-    private static final long MAX_DIGESTED_BYTES = 4L << 30;
+    /** Each result of a task compares all reads again. */
+    private static final int MAX_READ_COUNT = 10_000;
 
     /** A logger's configuration belongs to the process. */
     private static final Pattern LOGGING_PACKAGE =
             Pattern.compile(
                     "(ch\\.qos\\.logback|org\\.(slf4j|apache\\.(log4j|logging|commons\\.logging)))\\.");
 
-    private record Read(String readerName, String valueName, boolean isFromTask) {}
+    /** {@code key} is null for a read that has no digest. */
+    private record Read(String readerName, @Nullable DependencyKey key, boolean isFromTask) {}
 
     private final Set<Read> reads = ConcurrentHashMap.newKeySet();
-    private final Map<String, Map<String, Long>> firstDigestsByName = new ConcurrentHashMap<>();
-    private final AtomicLong digestedBytes = new AtomicLong();
+    private final Map<DependencyKey, Dependencies> firstDigestsByKey = new ConcurrentHashMap<>();
+    private final DependencyDigester digester = new DependencyDigester();
     private final String resourceUrlPrefix;
     private volatile boolean hasStartedTask;
 
@@ -79,7 +81,7 @@ public final class ExternalReads {
 
     public void recordUnobservedClass(String className) {
         if (!LOGGING_PACKAGE.matcher(className).lookingAt()) {
-            recordValue(ANY_READER, UNPROVEN_NAME);
+            recordUnprovenRead(ANY_READER);
         }
     }
 
@@ -93,113 +95,111 @@ public final class ExternalReads {
      * Includes the reads of all tasks, because one can have filled a cache, so that a selected
      * reader never ran.
      */
-    public Map<String, Long> digestReads(Predicate<String> isSelectedReader) {
-        List<String> names =
-                reads.stream()
-                        .filter(
-                                read ->
-                                        read.isFromTask()
-                                                || read.readerName().equals(ANY_READER)
-                                                || isSelectedReader.test(read.readerName()))
-                        .map(Read::valueName)
-                        .distinct()
-                        .toList();
-        Map<String, Long> digests = new HashMap<>();
-        names.forEach(
-                name ->
-                        ProgramVersions.addDigests(
-                                digests, firstDigestsByName.getOrDefault(name, Map.of())));
-        return ExternalValues.confirmDigests(digests, CommandEnvironment.INHERITED);
+    public Dependencies digestReads(Predicate<String> isSelectedReader) {
+        Dependencies dependencies = new Dependencies();
+        for (Read read : reads) {
+            if (!read.isFromTask
+                    && !read.readerName.equals(ANY_READER)
+                    && !isSelectedReader.test(read.readerName)) {
+                continue;
+            }
+            if (read.key == null) {
+                dependencies.markUnproven(
+                        "%s has used something that cannot be compared, such as a directory, a process or the network"
+                                .formatted(
+                                        read.readerName.isEmpty() ? "a class" : read.readerName));
+            } else {
+                dependencies.addDependencies(
+                        Objects.requireNonNull(firstDigestsByKey.get(read.key)));
+            }
+        }
+        dependencies.listKeys().forEach(key -> digester.addCurrentDigest(dependencies, key));
+        return dependencies;
     }
 
     void recordCall(String readerName, ReadKind kind, @Nullable Object[] operands) {
-        String valueName =
-                switch (kind) {
-                    case VARIABLE -> ExternalValues.VARIABLE_PREFIX + operands[0];
-                    case PROPERTY -> findPropertyName(String.valueOf(operands[0]));
-                    case FILE_TYPE -> findFileName(ExternalValues.TYPE_PREFIX, operands[0]);
-                    case FILE_CONTENT -> findFileName(ExternalValues.CONTENT_PREFIX, operands[0]);
-                    case URL ->
-                            Arrays.stream(operands).anyMatch(this::isExternalUrl)
-                                    ? UNPROVEN_NAME
-                                    : null;
-                    case REFLECTION -> selectsRead(operands) ? UNPROVEN_NAME : null;
-                    case XML -> {
-                        XmlInputs inputs =
-                                new XmlInputs(() -> recordValue(readerName, UNPROVEN_NAME));
-                        for (int index = 1; index < operands.length; index++) {
-                            operands[index] = inputs.observeOperand(operands[index]);
-                        }
-                        yield null;
-                    }
-                    case UNRECORDED -> UNPROVEN_NAME;
-                    case PATH_OR_WRITE, NONE -> null;
-                };
-        if (valueName != null) {
-            recordValue(readerName, valueName);
+        switch (kind) {
+            case VARIABLE ->
+                    recordRead(
+                            readerName,
+                            new DependencyKey(
+                                    DEPENDENCY_KIND_VARIABLE, String.valueOf(operands[0])));
+            case PROPERTY -> recordProperty(readerName, String.valueOf(operands[0]));
+            case FILE_TYPE -> recordFile(readerName, DEPENDENCY_KIND_TYPE, operands[0]);
+            case FILE_CONTENT -> recordFile(readerName, DEPENDENCY_KIND_CONTENT, operands[0]);
+            case URL -> {
+                if (Arrays.stream(operands).anyMatch(this::isExternalUrl)) {
+                    recordUnprovenRead(readerName);
+                }
+            }
+            case REFLECTION -> {
+                if (selectsRead(operands)) {
+                    recordUnprovenRead(readerName);
+                }
+            }
+            case XML -> {
+                XmlInputs inputs = new XmlInputs(() -> recordUnprovenRead(readerName));
+                for (int index = 1; index < operands.length; index++) {
+                    operands[index] = inputs.observeOperand(operands[index]);
+                }
+            }
+            case UNRECORDED -> recordUnprovenRead(readerName);
+            case PATH_OR_WRITE, NONE -> {}
         }
     }
 
-    private void recordValue(String readerName, String valueName) {
-        if (reads.contains(new Read(readerName, valueName, hasStartedTask))) {
+    private void recordUnprovenRead(String readerName) {
+        reads.add(new Read(readerName, null, hasStartedTask));
+    }
+
+    private void recordRead(String readerName, DependencyKey key) {
+        Read read = new Read(readerName, key, hasStartedTask);
+        if (reads.contains(read)) {
             return;
         }
-        String recordedName =
-                firstDigestsByName.size() < ProgramVersions.MAX_FILE_COUNT
-                                || firstDigestsByName.containsKey(valueName)
-                        ? valueName
-                        : UNPROVEN_NAME;
-        firstDigestsByName.computeIfAbsent(recordedName, this::digestValue);
-        reads.add(new Read(readerName, recordedName, hasStartedTask));
-    }
-
-    private Map<String, Long> digestValue(String name) {
-        boolean exceedsLimit =
-                name.startsWith(ExternalValues.CONTENT_PREFIX)
-                        && digestedBytes.addAndGet(
-                                        new File(
-                                                        name.substring(
-                                                                ExternalValues.CONTENT_PREFIX
-                                                                        .length()))
-                                                .length())
-                                > MAX_DIGESTED_BYTES;
-        return ExternalValues.digestValues(
-                List.of(exceedsLimit ? UNPROVEN_NAME : hashAbsentPath(name)));
-    }
-
-    /** A library can test whether a secret is the path of a file. */
-    private static String hashAbsentPath(String name) {
-        if (!name.startsWith(ExternalValues.CONTENT_PREFIX)
-                && !name.startsWith(ExternalValues.TYPE_PREFIX)) {
-            return name;
+        if (reads.size() >= MAX_READ_COUNT) {
+            recordUnprovenRead(readerName);
+        } else {
+            firstDigestsByKey.computeIfAbsent(key, this::digestValue);
+            reads.add(read);
         }
+    }
+
+    /** A library can test whether a secret is the path of a file, so an absent one is hashed. */
+    private Dependencies digestValue(DependencyKey key) {
+        boolean isAbsentFile =
+                (key.kind() == DEPENDENCY_KIND_TYPE || key.kind() == DEPENDENCY_KIND_CONTENT)
+                        && !new File(key.name()).exists();
+        Dependencies dependencies = new Dependencies();
         try {
-            Path path = Path.of(name.substring(name.indexOf(':') + 1));
-            return Files.exists(path)
-                    ? name
-                    : ExternalValues.ABSENT_PREFIX + HashedNames.encodePath(path);
+            digester.addCurrentDigest(
+                    dependencies,
+                    isAbsentFile
+                            ? new DependencyKey(
+                                    DEPENDENCY_KIND_HASHED_PATH,
+                                    HashedPaths.encodePath(Path.of(key.name())))
+                            : key);
         } catch (InvalidPathException _) {
-            return UNPROVEN_NAME;
+            dependencies.markUnproven("a function has used an invalid path");
         }
+        return dependencies;
     }
 
     /** The launcher derives the omitted properties from the paths of the installation. */
-    private static @Nullable String findPropertyName(String property) {
-        return property.startsWith("java.") || property.startsWith("spotline.")
-                ? null
-                : ExternalValues.PROPERTY_PREFIX + property;
+    private void recordProperty(String readerName, String property) {
+        if (!property.startsWith("java.") && !property.startsWith("spotline.")) {
+            recordRead(readerName, new DependencyKey(DEPENDENCY_KIND_PROPERTY, property));
+        }
     }
 
-    private static String findFileName(String prefix, @Nullable Object operand) {
-        String path =
-                switch (operand) {
-                    case String text -> text;
-                    case File file -> file.getPath();
-                    case Path file when file.getFileSystem().equals(FileSystems.getDefault()) ->
-                            file.toString();
-                    case null, default -> null;
-                };
-        return path == null ? UNPROVEN_NAME : prefix + path;
+    private void recordFile(String readerName, DependencyKind kind, @Nullable Object operand) {
+        switch (operand) {
+            case String text -> recordRead(readerName, new DependencyKey(kind, text));
+            case File file -> recordRead(readerName, new DependencyKey(kind, file.getPath()));
+            case Path file when file.getFileSystem().equals(FileSystems.getDefault()) ->
+                    recordRead(readerName, new DependencyKey(kind, file.toString()));
+            case null, default -> recordUnprovenRead(readerName);
+        }
     }
 
     /** A stage's identity covers the resources of the jar. */

@@ -1,53 +1,42 @@
 package io.spotline.execution.external;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserDefinedFileAttributeView;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Digests local files and lists directories. Reads each version of them once. */
+/** Digests local files and directories, and reads each version of them once. */
 final class FileDigests {
-    private static final FileCache<Long> DIGESTS = new FileCache<>(/* isSoft= */ false);
+    /** A task can read a small part of a large file, which then counts by its inode and times. */
+    private static final long MAX_SHARED_FILE_BYTES = 64L << 20;
 
-    private static final FileCache<Set<String>> NAMES = new FileCache<>(/* isSoft= */ true);
+    private static final long MAX_LOCAL_FILE_BYTES = 16L << 30;
+    private static final Pattern SHARED_FILE_SYSTEM =
+            Pattern.compile("nfs4?|cifs|smb3|lustre|gpfs|ceph|beegfs|wekafs|9p|virtiofs|fuse.*");
+    private static final long UNREADABLE_DIGEST = 1;
 
-    private FileDigests() {}
-
-    /** Like {@link #readNames}, once for each version of {@code directory}. */
-    static Set<String> listNames(Path directory) throws IOException {
-        return Files.isDirectory(directory)
-                ? NAMES.getValue(
-                        List.of(directory), () -> new LinkedHashSet<>(readNames(directory)))
-                : Set.of();
+    private static final class CacheEntry {
+        @Nullable FileStatus status;
+        long digest;
     }
 
-    /** Returns the sorted entries; none if {@code directory} is absent or a file. */
-    static List<String> readNames(Path directory) throws IOException {
-        String[] names = directory.toFile().list();
-        if (names == null && Files.isDirectory(directory)) {
-            throw new IOException("cannot list directory=" + directory);
-        }
-        return Stream.ofNullable(names).flatMap(Arrays::stream).sorted().toList();
-    }
-
-    static String getFileName(Path file) {
-        return Objects.toString(file.getFileName());
-    }
-
-    /** Returns {@code fileName} without all its extensions. */
-    static String getStem(String fileName) {
-        int dotIndex = fileName.indexOf('.', 1);
-        return dotIndex < 0 ? fileName : fileName.substring(0, dotIndex);
-    }
+    private final Map<Path, CacheEntry> entriesByPath = new ConcurrentHashMap<>();
 
     /** Returns whether {@code path} shows a device, or the state of a process or of the kernel. */
     static boolean isVirtual(Path path) {
@@ -55,32 +44,144 @@ final class FileDigests {
                 && !path.startsWith("/dev/shm");
     }
 
-    static boolean isStoredFile(Path path) {
-        return !isVirtual(path) && Files.isRegularFile(path);
+    static long digestEntry(Path path) throws IOException {
+        FileStatus status = FileStatus.readStatus(path, NOFOLLOW_LINKS);
+        return createHash()
+                .putInt(status.mode())
+                .putInt(status.userId())
+                .putInt(status.groupId())
+                .putString(status.isSymbolicLink() ? Files.readSymbolicLink(path).toString() : "")
+                .getAsLong();
     }
 
-    /** Returns 0 for a file that is absent or unreadable, as it is for the job. */
-    static long digestFile(Path file) {
-        try {
-            return DIGESTS.getValue(List.of(file), () -> hashContent(file));
-        } catch (IOException _) {
-            return 0;
-        }
+    static long digestPermissions(Path path) {
+        return (Files.isReadable(path) ? 4 : 0)
+                | (Files.isWritable(path) ? 2 : 0)
+                | (Files.isExecutable(path) ? 1 : 0);
     }
 
-    /** An interrupt would close a channel, and make the file seem unreadable. */
-    static InputStream openFile(Path file) throws IOException {
-        return new FileInputStream(file.toFile());
+    static long digestModificationTime(FileStatus status) {
+        return createHash().putString(status.modificationTime().toString()).getAsLong();
     }
 
-    private static long hashContent(Path file) throws IOException {
-        HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(Files.size(file));
-        try (InputStream input = openFile(file)) {
-            byte[] buffer = new byte[1 << 16];
-            for (int length; (length = input.read(buffer)) >= 0; ) {
-                hash.putBytes(buffer, 0, length);
+    static long digestInode(FileStatus status) {
+        return createHash()
+                .putLong(status.inode())
+                .putLong(status.size())
+                .putString(status.modificationTime() + " " + status.changeTime())
+                .getAsLong();
+    }
+
+    /** Covers the namespace {@code user}. */
+    static long digestExtendedAttributes(Path path) throws IOException {
+        UserDefinedFileAttributeView view =
+                Files.getFileAttributeView(path, UserDefinedFileAttributeView.class);
+        HashStream64 hash = createHash();
+        // Opening a FIFO would block.
+        if (Files.isRegularFile(path) || Files.isDirectory(path)) {
+            try {
+                for (String name : view.list().stream().sorted().toList()) {
+                    ByteBuffer value = ByteBuffer.allocate(view.size(name));
+                    view.read(name, value);
+                    hash.putString(name).putByteArray(value.array());
+                }
+            } catch (FileSystemException _) {
+                return UNREADABLE_DIGEST;
             }
         }
         return hash.getAsLong();
+    }
+
+    /** Returns 0 for an absent file, and throws for one that is not a regular file. */
+    long digestContent(Path path) throws IOException {
+        FileStatus status = FileStatus.readSettledStatus(path);
+        if (!status.exists()) {
+            return 0;
+        }
+        if (!status.isRegularFile() || isVirtual(path)) {
+            throw new IOException(path + " is not a regular file");
+        }
+        return digestVersion(path, status);
+    }
+
+    /** Returns 0 unless {@code path} is a directory. */
+    long digestListing(Path path) throws IOException {
+        FileStatus status = FileStatus.readStatus(path);
+        if (!status.isDirectory()) {
+            return 0;
+        }
+        return status.isSettled() ? digestVersion(path, status) : hashListing(path);
+    }
+
+    /** Concurrent callers share one read. */
+    private long digestVersion(Path path, FileStatus status) throws IOException {
+        CacheEntry entry = entriesByPath.computeIfAbsent(path, _ -> new CacheEntry());
+        synchronized (entry) {
+            if (!status.equals(entry.status)) {
+                entry.digest = status.isDirectory() ? hashListing(path) : hashContent(path, status);
+                entry.status = status;
+            }
+            return entry.digest;
+        }
+    }
+
+    /** Returns the sorted entries; none if {@code directory} is absent or a file. */
+    static List<String> listNames(Path directory) throws IOException {
+        String[] names = directory.toFile().list();
+        if (names == null && Files.isDirectory(directory)) {
+            throw new IOException(directory + " cannot be listed");
+        }
+        return Stream.ofNullable(names).flatMap(Arrays::stream).sorted().toList();
+    }
+
+    private static long hashListing(Path directory) throws IOException {
+        HashStream64 hash = createHash();
+        for (String name : listNames(directory)) {
+            if (name.contains("\uFFFD")) {
+                throw new IOException(directory + " has an entry whose name is not UTF-8");
+            }
+            if (!name.equals(PythonBytecode.DIRECTORY_NAME)) {
+                hash.putString(name)
+                        .putInt(
+                                FileStatus.readStatus(directory.resolve(name), NOFOLLOW_LINKS)
+                                        .getType());
+            }
+        }
+        return hash.getAsLong();
+    }
+
+    private static long hashContent(Path file, FileStatus status) throws IOException {
+        if (!Files.isReadable(file)) {
+            return UNREADABLE_DIGEST;
+        }
+        // An interrupt would close a channel.
+        try (FileInputStream input = new FileInputStream(file.toFile())) {
+            if (status.size() <= MAX_SHARED_FILE_BYTES
+                    || (status.size() <= MAX_LOCAL_FILE_BYTES
+                            && !SHARED_FILE_SYSTEM
+                                    .matcher(Files.getFileStore(file).type())
+                                    .matches())) {
+                return hashStream(input);
+            }
+            // A write through a shared mapping sets the change time only if the page was clean.
+            input.getFD().sync();
+            return digestInode(status);
+        }
+    }
+
+    private static long hashStream(InputStream input) throws IOException {
+        HashStream64 hash = createHash();
+        byte[] buffer = new byte[1 << 16];
+        for (int length; (length = input.read(buffer)) >= 0; ) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new InterruptedIOException("interrupted while hashing a dependency");
+            }
+            hash.putBytes(buffer, 0, length);
+        }
+        return hash.getAsLong();
+    }
+
+    private static HashStream64 createHash() {
+        return Hashing.xxh3_64().hashStream();
     }
 }

@@ -3,12 +3,12 @@ package io.spotline.execution.pipe;
 import io.spotline.api.Command;
 import io.spotline.api.Emitter;
 import io.spotline.api.InputFormat;
-import io.spotline.execution.external.ProgramDigester;
-import io.spotline.execution.external.SideFileIndex;
+import io.spotline.execution.external.Dependencies;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskEnvironment;
+import io.spotline.execution.trace.CommandObserver;
 import io.spotline.format.source.SourceReader;
 import io.spotline.storage.object.StorageUris;
 import java.io.Closeable;
@@ -33,9 +33,7 @@ final class CommandDirectory implements Closeable {
     private final Path root;
     private final Path workingDirectory;
     private final SideFiles sideFiles;
-    private final Path linkDirectory;
-    private final SideFileIndex sideFileIndex;
-    private @Nullable ProgramDigester digester;
+    private final @Nullable CommandObserver observer;
     private @Nullable CommandProcess process;
     private @Nullable ChecksummedFile standardOutput;
 
@@ -47,14 +45,16 @@ final class CommandDirectory implements Closeable {
                 Files.createTempDirectory(
                         context.task().getEnvironment().getScratchDirectory(), "pipe");
         workingDirectory = Files.createDirectory(root.resolve("work"));
-        linkDirectory = root.resolve("links");
         sideFiles = SideFiles.getFiles(context, command);
         sideFiles.linkFiles(workingDirectory);
-        sideFiles.linkFiles(Files.createDirectory(linkDirectory));
-        sideFileIndex =
-                SideFiles.listSources(command).isEmpty()
-                        ? new SideFileIndex()
-                        : context.getSharedTable(SideFileIndex.class, SideFileIndex::new);
+        TaskEnvironment environment = context.task().getEnvironment();
+        observer =
+                environment.isJobResumable() && command.isTraced()
+                        ? new CommandObserver(
+                                environment.getDependencyDigester(),
+                                List.of(root),
+                                /* hasSandbox= */ false)
+                        : null;
     }
 
     Path getWorkingDirectory() {
@@ -80,10 +80,6 @@ final class CommandDirectory implements Closeable {
         TaskEnvironment environment = context.task().getEnvironment();
         List<String> arguments = new ArrayList<>(command.arguments());
         arguments.addAll(extraArguments);
-        if (environment.isJobResumable()) {
-            digester = new ProgramDigester(workingDirectory, sideFileIndex, linkDirectory);
-            recordDigests(digester.digestPrograms(command.arguments(), extraArguments));
-        }
         standardOutput = new ChecksummedFile(Files.write(root.resolve("stdout"), new byte[0]));
         Map<String, String> variables = new HashMap<>(System.getenv());
         CommandLocale.applyToEnvironment(variables);
@@ -92,6 +88,7 @@ final class CommandDirectory implements Closeable {
                 new CommandProcess(
                         arguments,
                         variables,
+                        observer,
                         workingDirectory,
                         standardOutput,
                         new ErrorFile(
@@ -107,18 +104,23 @@ final class CommandDirectory implements Closeable {
     /** Ends the input of the process, and returns only if it succeeds on intact side files. */
     void finishProcess() throws IOException {
         Objects.requireNonNull(process).finishProcess();
-        closeProcess();
+        close();
         verifySideFiles();
-        if (digester != null) {
-            recordDigests(digester.confirmDigests());
-        }
+        recordDependencies();
     }
 
-    private void recordDigests(Map<String, Long> digests) {
+    private void recordDependencies() {
         SideOutputCollector sideOutput = context.task().getSideOutput();
-        if (sideOutput != null) {
-            sideOutput.addFileDigests(digests);
+        if (sideOutput == null || !context.task().getEnvironment().isJobResumable()) {
+            return;
         }
+        Dependencies dependencies = new Dependencies();
+        if (observer == null) {
+            dependencies.markUnproven("its command runs withoutTracing()");
+        } else {
+            dependencies = observer.collectDependencies();
+        }
+        sideOutput.addDependencies(dependencies);
     }
 
     /** The command reads the files itself, so only a check after its exit covers what it read. */
@@ -146,13 +148,6 @@ final class CommandDirectory implements Closeable {
     /** Kills the process if it still runs. */
     @Override
     public void close() {
-        closeProcess();
-        if (digester != null) {
-            digester.close();
-        }
-    }
-
-    private void closeProcess() {
         if (process != null) {
             process.close();
             process = null;

@@ -8,6 +8,7 @@ import io.spotline.execution.pipe.CommandSession.ProcessStatus;
 import io.spotline.execution.process.ChildProcess;
 import io.spotline.execution.process.ProcessExit;
 import io.spotline.execution.task.ChecksummedFile;
+import io.spotline.execution.trace.CommandObserver;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.FileOutputStream;
@@ -63,6 +64,7 @@ final class CommandProcess implements Closeable {
     private final Duration idleOutputTimeout;
     private final BooleanSupplier isCancelled;
     private final Runnable outputListener;
+    private final @Nullable CommandObserver observer;
     private final CommandSession session;
     private final ChildProcess process;
     private final OutputStream input;
@@ -76,6 +78,7 @@ final class CommandProcess implements Closeable {
     CommandProcess(
             List<String> arguments,
             Map<String, String> environment,
+            @Nullable CommandObserver observer,
             Path workingDirectory,
             ChecksummedFile outputFile,
             ErrorFile errorFile,
@@ -89,12 +92,17 @@ final class CommandProcess implements Closeable {
         this.outputFile = outputFile;
         this.errorFile = errorFile;
         this.timer = timer;
+        this.observer = observer;
         this.workingDirectory = workingDirectory;
         this.idleOutputTimeout = idleOutputTimeout;
         this.isCancelled = isCancelled;
         this.session = new CommandSession(workingDirectory);
         try {
-            this.process = session.startProcess(arguments, environment, null);
+            this.process =
+                    session.startProcess(
+                            arguments,
+                            environment,
+                            observer == null ? null : observer.createTracer());
         } catch (IOException exception) {
             throw new CommandFailedException(
                     "cannot start %.500s: %s".formatted(argumentText, exception.getMessage()));
@@ -376,8 +384,12 @@ final class CommandProcess implements Closeable {
                 errorText.startsWith(ChildProcess.LAUNCHER_NAME)
                         ? "cannot start %.500s; install it on every worker: %s"
                                 .formatted(argumentText, errorText)
-                        : "command %.500s %s. End of stderr:\n%s"
-                                .formatted(argumentText, cause, errorText));
+                        : "command %.500s %s.%s End of stderr:\n%s"
+                                .formatted(
+                                        argumentText,
+                                        cause,
+                                        observer == null ? "" : observer.describeObstruction(),
+                                        errorText));
     }
 
     private synchronized void killProcesses() {

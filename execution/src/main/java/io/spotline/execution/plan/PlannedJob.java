@@ -7,6 +7,7 @@ import io.spotline.execution.capture.BranchValues;
 import io.spotline.execution.capture.CapturedValues;
 import io.spotline.execution.capture.Readers;
 import io.spotline.execution.division.InputExtractor;
+import io.spotline.execution.external.Dependencies;
 import io.spotline.execution.external.ReadProbes;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.shuffle.EntryLayout;
@@ -31,7 +32,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -354,7 +354,7 @@ public final class PlannedJob implements LoadedJob {
         return context;
     }
 
-    private Map<String, Long> digestFunctionReads(int stageIndex) {
+    private Dependencies digestFunctionReads(int stageIndex) {
         List<String> readerNames =
                 stageGraph.getStageIdentitiesCount() == 0
                         ? List.of()
@@ -362,7 +362,7 @@ public final class PlannedJob implements LoadedJob {
         return !readerNames.isEmpty() && classLoader instanceof ReadProbes.Loader loader
                 ? loader.getExternalReads()
                         .digestReads(Readers.selectReaders(jobClass, readerNames))
-                : Map.of();
+                : new Dependencies();
     }
 
     @Override

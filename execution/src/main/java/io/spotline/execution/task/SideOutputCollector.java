@@ -1,10 +1,13 @@
 package io.spotline.execution.task;
 
 import io.spotline.api.Counter;
+import io.spotline.execution.external.Dependencies;
 import io.spotline.format.sink.TsvValueTracker;
 import io.spotline.plan.ConditionalStages;
-import io.spotline.protocol.ProgramVersions;
+import io.spotline.protocol.DependencyRecords;
 import io.spotline.protocol.SideOutputs;
+import io.spotline.protocol.message.DependencyRecord;
+import io.spotline.protocol.message.DependencySummary;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.HeaderDefinition;
 import io.spotline.protocol.message.RejectedRecord;
@@ -13,12 +16,11 @@ import io.spotline.protocol.message.SideOutput;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.TsvColumns;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +51,8 @@ public final class SideOutputCollector {
 
     // Guarded by this.
     private final List<SideOutput> parts = new ArrayList<>();
-    private final Map<String, Long> fileDigests = new HashMap<>();
+    private final Dependencies dependencies = new Dependencies();
+    private final List<DependencySummary> partSummaries = new ArrayList<>();
     private final DefinitionFilter definitionFilter = new DefinitionFilter();
     private int badRecordCount;
 
@@ -152,7 +155,9 @@ public final class SideOutputCollector {
 
     synchronized void addPart(SideOutput part) {
         parts.add(part);
-        addFileDigests(part.getFileDigestsMap());
+        if (part.hasDependencies()) {
+            partSummaries.add(part.getDependencies());
+        }
     }
 
     /** Returns the tracker for a named file's records. Each range reports its own values. */
@@ -165,8 +170,8 @@ public final class SideOutputCollector {
     }
 
     /** Unlike counts, these are in every later result, because a command can span ranges. */
-    public synchronized void addFileDigests(Map<String, Long> digests) {
-        ProgramVersions.addDigests(fileDigests, digests);
+    public synchronized void addDependencies(Dependencies added) {
+        dependencies.addDependencies(added);
     }
 
     /** Returns what has been collected since the previous call. */
@@ -186,6 +191,20 @@ public final class SideOutputCollector {
         parts.add(counts.build());
         SideOutput sum = SideOutputs.sumParts(isRepetition ? List.of() : parts);
         parts.clear();
-        return sum.toBuilder().clearFileDigests().putAllFileDigests(fileDigests).build();
+        DependencySummary summary = summarizeDependencies();
+        return summary.equals(DependencySummary.getDefaultInstance())
+                ? sum
+                : sum.toBuilder().setDependencies(summary).build();
+    }
+
+    private DependencySummary summarizeDependencies() {
+        DependencySummary.Builder summary =
+                DependencySummary.newBuilder().setUnprovenReason(dependencies.getUnprovenReason());
+        DependencyRecord record = dependencies.createRecord();
+        if (record.getDependenciesCount() > 0) {
+            summary.addRecordIds(task.getEnvironment().storeDependencyRecord(record));
+        }
+        return DependencyRecords.combineSummaries(
+                Stream.concat(partSummaries.stream(), Stream.of(summary.build())).toList());
     }
 }

@@ -3,6 +3,7 @@ package io.spotline.execution.task;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.Secrets;
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.external.Dependencies;
 import io.spotline.format.codec.UnsupportedDataException;
 import io.spotline.format.partition.BucketReport;
 import io.spotline.format.partition.PartitionWriter;
@@ -28,7 +29,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ public final class TaskContext {
     private long positionCount;
     private @Nullable SignalSentinel signalSentinel;
     private @Nullable SideOutputCollector sideOutput;
-    private Supplier<Map<String, Long>> digestFunctionReads = Map::of;
+    private Supplier<Dependencies> digestFunctionReads = Dependencies::new;
     // Threads that a function starts can record a failure too.
     private volatile @Nullable TaskAbortException firstFailure;
 
@@ -126,7 +126,7 @@ public final class TaskContext {
      *     result
      */
     public void runWithSideOutput(
-            StageGraph graph, Supplier<Map<String, Long>> digestFunctionReads, Runnable steps) {
+            StageGraph graph, Supplier<Dependencies> digestFunctionReads, Runnable steps) {
         this.digestFunctionReads = digestFunctionReads;
         if (SideOutputs.isUsedBy(graph)) {
             sideOutput = new SideOutputCollector(this, graph);
@@ -152,7 +152,9 @@ public final class TaskContext {
     }
 
     private SideOutput takeSideOutput(SideOutputCollector collector) {
-        collector.addFileDigests(digestFunctionReads.get());
+        if (environment.isJobResumable()) {
+            collector.addDependencies(digestFunctionReads.get());
+        }
         return collector.takeSideOutput();
     }
 

@@ -1,8 +1,12 @@
 package io.spotline.execution.task;
 
+import io.spotline.execution.external.DependencyDigester;
 import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.format.partition.Compression;
 import io.spotline.format.source.SourceEnvironment;
+import io.spotline.protocol.DependencyRecords;
+import io.spotline.protocol.message.DependencyRecord;
+import io.spotline.protocol.message.DependencyRecordId;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
@@ -76,6 +80,16 @@ public interface TaskEnvironment extends SourceEnvironment {
      */
     default boolean isJobResumable() {
         return true;
+    }
+
+    /** Returns the instance that the job's commands share, so that each file is hashed once. */
+    default DependencyDigester getDependencyDigester() {
+        return new DependencyDigester();
+    }
+
+    /** Makes {@code record} available to the jobs that resume this one. */
+    default DependencyRecordId storeDependencyRecord(DependencyRecord record) {
+        return DependencyRecords.createId(0, record.toByteArray());
     }
 
     /** Called for records that the task consumes or emits, which shows that it does not hang. */

@@ -10,10 +10,12 @@ import io.spotline.api.CommandCall;
 import io.spotline.api.GroupCommandFunction;
 import io.spotline.api.Job;
 import io.spotline.execution.InvalidJobException;
+import io.spotline.execution.RecordingJob;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.plan.JobLoader;
+import io.spotline.protocol.message.Dependency;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.StageGraph;
 import java.io.InputStream;
@@ -126,7 +128,7 @@ class PipeByKeyTest {
     }
 
     @Test
-    void recordsTheDigestOfAFileThatASideScriptNames() throws Exception {
+    void recordsAFileThatASideScriptReads() throws Exception {
         Path panel = Files.writeString(directory.resolve("panel.txt"), "1");
         Path script = Files.writeString(directory.resolve("run.sh"), "cat " + panel);
         Command command = Command.create("sh", "run.sh").withSideFiles(script.toString());
@@ -138,9 +140,14 @@ class PipeByKeyTest {
                                         command, String.class, (_, _, call, _) -> call.runCommand())
                                 .writeText("lines", line -> line);
 
-        assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).partitions())
-                .flatMap(partition -> partition.getSideOutput().getFileDigestsMap().keySet())
-                .contains(panel.toString());
+        try (RecordingJob recording = new RecordingJob(JobLoader.loadJob(job, Map.of()))) {
+            assertThat(TestJobs.runJob(recording, TestJobs.LARGE_BUDGET).partitions())
+                    .map(partition -> partition.getSideOutput().getDependencies())
+                    .flatMap(summary -> recording.mergeRecords(summary).getDependenciesList())
+                    .map(Dependency::getName)
+                    .contains(panel.toString())
+                    .noneMatch(name -> name.endsWith("run.sh"));
+        }
     }
 
     @Test

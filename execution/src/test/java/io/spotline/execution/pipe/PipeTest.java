@@ -393,6 +393,7 @@ class PipeTest {
         return new CommandProcess(
                 List.of("sh", "-c", script),
                 System.getenv(),
+                null,
                 directory,
                 new ChecksummedFile(
                         Files.exists(outputFile) ? outputFile : Files.createFile(outputFile)),

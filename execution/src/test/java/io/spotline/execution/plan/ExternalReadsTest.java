@@ -3,10 +3,11 @@ package io.spotline.execution.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.execution.JobJars;
+import io.spotline.execution.RecordingJob;
 import io.spotline.execution.TestJobs;
-import io.spotline.execution.external.ExternalValues;
+import io.spotline.execution.external.DependencyDigester;
 import io.spotline.execution.loader.LoadedJob;
-import io.spotline.protocol.ProgramVersions;
+import io.spotline.protocol.message.DependencyRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,20 @@ class ExternalReadsTest {
             }
             """;
 
+    private static final Reads NO_READS = new Reads(true, DependencyRecord.getDefaultInstance());
+
+    private record Reads(boolean isProven, DependencyRecord record) {
+        List<String> listValues() {
+            return record.getDependenciesList().stream()
+                    .map(
+                            value ->
+                                    value.getKind().name().replace("DEPENDENCY_KIND_", "")
+                                            + ":"
+                                            + value.getName())
+                    .toList();
+        }
+    }
+
     @TempDir Path directory;
     private Path file;
 
@@ -48,14 +63,13 @@ class ExternalReadsTest {
                 "com.vendor.library.Library.readFile(FILE)"
             })
     void editOfAFileChangesItsRecordedDigest(String body) throws Exception {
-        Map<String, Long> digests = recordReads(body);
-        assertThat(ProgramVersions.combineDigests(digests)).hasSize(1);
-        assertThat(ExternalValues.digestValues(digests.keySet())).isEqualTo(digests);
+        DependencyRecord record = recordReads(body).record;
+        assertThat(new DependencyDigester().findDifference(record)).isEmpty();
 
         Files.writeString(file, "20");
         Files.writeString(Path.of(file + ".new"), "");
 
-        assertThat(ExternalValues.digestValues(digests.keySet())).isNotEqualTo(digests);
+        assertThat(new DependencyDigester().findDifference(record)).isPresent();
     }
 
     @ParameterizedTest
@@ -70,9 +84,8 @@ class ExternalReadsTest {
         String body =
                 "{ String text = \"<!DOCTYPE a [<!ENTITY e %s 'file:\" + FILE + \"'>]><a>&e;</a>\"; %s return 0; }";
 
-        assertThat(recordReads(body.formatted("", statement))).isEmpty();
-        assertThat(recordReads(body.formatted("SYSTEM", statement)))
-                .containsKey(ProgramVersions.UNPROVEN_NAME);
+        assertThat(recordReads(body.formatted("", statement))).isEqualTo(NO_READS);
+        assertThat(recordReads(body.formatted("SYSTEM", statement)).isProven).isFalse();
     }
 
     @Test
@@ -88,7 +101,7 @@ class ExternalReadsTest {
 
     @Test
     void omitsTheNameOfAnAbsentFile() throws Exception {
-        assertThat(recordReads("new File(\"Zq8/x1\").exists()").keySet())
+        assertThat(recordReads("new File(\"Zq8/x1\").exists()").listValues())
                 .singleElement()
                 .asString()
                 .isNotEmpty()
@@ -97,12 +110,14 @@ class ExternalReadsTest {
 
     @Test
     void recordsVariablesAndPropertiesByName() throws Exception {
-        Map<String, Long> digests =
+        Reads reads =
                 recordReads(
                         "System.getenv(\"PATH\") + System.getenv(\"ABSENT\") + Long.getLong(\"depth\", 5)");
 
-        assertThat(digests).containsOnlyKeys("variable:PATH", "variable:ABSENT", "property:depth");
-        assertThat(digests.get("variable:PATH")).isNotEqualTo(digests.get("variable:ABSENT"));
+        assertThat(reads.listValues())
+                .containsExactly("VARIABLE:ABSENT", "VARIABLE:PATH", "PROPERTY:depth");
+        assertThat(new DependencyDigester(Map.of()).findDifference(reads.record))
+                .contains("the environment variable PATH has changed");
     }
 
     @ParameterizedTest
@@ -121,7 +136,7 @@ class ExternalReadsTest {
                 "{ try (var input = new File(FILE).toURI().toURL().openStream()) { return input.read(); } }"
             })
     void readWithoutADigestProvesNothing(String body) throws Exception {
-        assertThat(ProgramVersions.combineDigests(recordReads(body))).isEmpty();
+        assertThat(recordReads(body).isProven).isFalse();
     }
 
     @ParameterizedTest
@@ -133,7 +148,7 @@ class ExternalReadsTest {
                 "com.vendor.library.Library.getValue()"
             })
     void recordsNothingElse(String body) throws Exception {
-        assertThat(recordReads(body)).isEmpty();
+        assertThat(recordReads(body)).isEqualTo(NO_READS);
     }
 
     @ParameterizedTest
@@ -151,7 +166,9 @@ class ExternalReadsTest {
                 """
                         .formatted(secondLoader);
 
-        assertThat(runJob(definition)).map(Map::size).containsExactly(1, 1);
+        assertThat(runJob(definition))
+                .map(reads -> reads.listValues().size())
+                .containsExactly(1, 1);
     }
 
     @Test
@@ -165,7 +182,7 @@ class ExternalReadsTest {
                         .writeText("out", line -> line);
                 """;
 
-        assertThat(runJob(definition).getLast()).containsOnlyKeys("content:" + file);
+        assertThat(runJob(definition).getLast().listValues()).containsExactly("CONTENT:" + file);
     }
 
     @Test
@@ -176,7 +193,7 @@ class ExternalReadsTest {
                 pipeline.range(1).writeText("out", _ -> "" + com.vendor.library.Library.getValue());
                 """;
 
-        assertThat(runJob(definition)).containsExactly(Map.of());
+        assertThat(runJob(definition)).containsExactly(NO_READS);
     }
 
     @Test
@@ -188,7 +205,9 @@ class ExternalReadsTest {
                         .writeText("out", _ -> Cache.getText());
                 """;
 
-        assertThat(runJob(definition)).map(Map::size).containsExactly(1, 0, 1);
+        assertThat(runJob(definition))
+                .map(reads -> reads.listValues().size())
+                .containsExactly(1, 0, 1);
     }
 
     @Test
@@ -196,11 +215,12 @@ class ExternalReadsTest {
         assertThat(
                         runJob(
                                         "var mapper = new Mapper(Cache.getText()); pipeline.range(1).writeText(\"out\", _ -> \"\" + mapper.option);")
-                                .getFirst())
-                .containsOnlyKeys("content:" + file);
+                                .getFirst()
+                                .listValues())
+                .containsExactly("CONTENT:" + file);
     }
 
-    private Map<String, Long> recordReads(String lambdaBody) throws Exception {
+    private Reads recordReads(String lambdaBody) throws Exception {
         return runJob(
                         "pipeline.range(1).writeText(\"out\", row -> \"\" + callUnchecked(() -> %s));"
                                 .formatted(lambdaBody))
@@ -218,12 +238,17 @@ class ExternalReadsTest {
                 jar, JobJars.createJobStart(jar, "org.example.Edited", Map.of()));
     }
 
-    /** Returns the digests of each partition that has records. */
-    private List<Map<String, Long>> runJob(String definition) throws Exception {
-        try (LoadedJob job = loadJob(definition)) {
+    /** Returns the reads of each partition that has records. */
+    private List<Reads> runJob(String definition) throws Exception {
+        try (RecordingJob job = new RecordingJob(loadJob(definition))) {
             return TestJobs.runJob(job, TestJobs.LARGE_BUDGET).partitions().stream()
                     .filter(partition -> partition.getRecordCount() > 0)
-                    .map(partition -> partition.getSideOutput().getFileDigestsMap())
+                    .map(partition -> partition.getSideOutput().getDependencies())
+                    .map(
+                            summary ->
+                                    new Reads(
+                                            summary.getUnprovenReason().isEmpty(),
+                                            job.mergeRecords(summary)))
                     .toList();
         }
     }

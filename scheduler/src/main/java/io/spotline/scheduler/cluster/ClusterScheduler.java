@@ -277,6 +277,8 @@ public final class ClusterScheduler implements Scheduler {
             }
             case SHARDS_STORED ->
                     components.workerEvents.applyShards(worker, event.getShardsStored());
+            case DEPENDENCY_CHANGES ->
+                    components.reuser.applyDependencyReply(worker, event.getDependencyChanges());
             case REUSED_FILES -> components.reuser.applyFiles(worker, event.getReusedFiles());
             case RETAINED_FILES ->
                     components.retainedJobs.applyFiles(worker, event.getRetainedFiles());
@@ -394,6 +396,8 @@ public final class ClusterScheduler implements Scheduler {
             }
             case COMMIT_DECIDED -> components.progress.applyCommit(job);
             case JOB_ENDED -> endJob(job);
+            case DEPENDENCY_CHANGES ->
+                    components.reuser.applyDependencyChanges(job, record.getDependencyChanges());
             case REUSE_CHECKED -> components.reuser.applyCheck(job, record.getReuseChecked());
             case JOB_SUBMITTED,
                     OUTPUT_FOUND,

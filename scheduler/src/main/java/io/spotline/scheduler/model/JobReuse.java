@@ -1,6 +1,8 @@
 package io.spotline.scheduler.model;
 
+import io.spotline.plan.Resumptions;
 import io.spotline.protocol.RetainedResults;
+import io.spotline.protocol.message.DependencyChanges;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.Resumption;
 import io.spotline.protocol.message.ReuseOrder;
@@ -13,18 +15,25 @@ import java.util.stream.IntStream;
 
 /** What a job takes over from the job that it resumes. Empty for any other job. */
 public final class JobReuse {
-    private final Resumption resumption;
+    private final JobSubmitted submission;
+    private Resumption resumption = Resumption.getDefaultInstance();
 
     /** The reused stages that have tasks, ascending. */
-    public final List<Integer> stageIndexes;
+    public List<Integer> stageIndexes = List.of();
 
     /** The slot time that the resumed job spent on them. */
-    public final long computeMicros;
+    public long computeMicros;
+
+    /**
+     * Whether the job waits for its {@code dependency_changes} record. Until then it reuses
+     * nothing.
+     */
+    public boolean isAwaitingDependencies;
 
     /** Whether the job waits for the workers to report the files that they have retained. */
     public boolean isAwaitingFiles;
 
-    /** Not empty while the check of a stage's programs waits for further workers. */
+    /** Not empty while the check of a stage's dependencies waits for further workers. */
     public String stallReason = "";
 
     /** Whether the commit must wait, because no {@code reuse_checked} record has been proposed. */
@@ -34,7 +43,15 @@ public final class JobReuse {
     public final Map<Integer, Integer> sampledTaskIndexesByStage = new HashMap<>();
 
     JobReuse(JobSubmitted submission) {
-        resumption = submission.getResumption();
+        this.submission = submission;
+        isAwaitingDependencies =
+                !Resumptions.listDependencies(submission.getResumption()).isEmpty();
+    }
+
+    /** Fixes the reused stages. */
+    public void applyChanges(DependencyChanges changes) {
+        isAwaitingDependencies = false;
+        resumption = Resumptions.applyChanges(submission, changes);
         stageIndexes =
                 IntStream.range(0, resumption.getStagesCount())
                         .filter(index -> getStage(index).getResult().hasCompletion())
@@ -48,8 +65,6 @@ public final class JobReuse {
                                                 submission.getGraph().getStages(index),
                                                 getStage(index).getResult().getCompletion()))
                         .sum();
-        isAwaitingFiles = !stageIndexes.isEmpty();
-        isUnchecked = isAwaitingFiles;
     }
 
     public StageReuse getStage(int stageIndex) {
@@ -63,15 +78,7 @@ public final class JobReuse {
                 ReuseOrder.newBuilder().setSourceJobId(resumption.getSourceJobId());
         for (int index : stageIndexes) {
             order.addStageIndexes(index)
-                    .addSourceStageIndexes(getStage(index).getSourceStageIndex())
-                    .addCommandFilesBuilder()
-                    .addAllFileNames(
-                            getStage(index)
-                                    .getResult()
-                                    .getCompletion()
-                                    .getSideOutput()
-                                    .getFileDigestsMap()
-                                    .keySet());
+                    .addSourceStageIndexes(getStage(index).getSourceStageIndex());
         }
         return order.build();
     }
@@ -86,6 +93,12 @@ public final class JobReuse {
 
     /** Returns how the reuse of a stage has been checked, or why the stage is not reused. */
     public String describeStage(int stageIndex) {
+        if (isAwaitingDependencies) {
+            StageReuse planned = submission.getResumption().getStages(stageIndex);
+            return planned.hasResult()
+                    ? "the workers have not yet checked the recorded dependencies"
+                    : planned.getReason();
+        }
         StageReuse stage = getStage(stageIndex);
         if (!stage.hasResult()) {
             return stage.getReason();

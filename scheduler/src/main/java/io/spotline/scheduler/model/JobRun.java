@@ -217,9 +217,6 @@ public final class JobRun {
                         .setGraph(graph)
                         .setIdleTimeoutSeconds(submission.getOptions().getIdleTimeoutSeconds())
                         .setRecordTimeoutSeconds(submission.getOptions().getRecordTimeoutSeconds());
-        if (!reuse.stageIndexes.isEmpty()) {
-            start.setReuseOrder(reuse.createOrder());
-        }
         this.jobStart = start.build();
         List<StageRun> planStages = new ArrayList<>();
         for (Stage plan : ConditionalStages.shareSourceTasks(submission.getGraph())) {
@@ -440,7 +437,14 @@ public final class JobRun {
 
     public JobStart createJobStart() {
         WorkerState holder = findJarHolder();
-        return holder == null ? jobStart : jobStart.toBuilder().addJarHolders(holder.peer).build();
+        JobStart.Builder start = jobStart.toBuilder();
+        if (holder != null) {
+            start.addJarHolders(holder.peer);
+        }
+        if (!reuse.stageIndexes.isEmpty()) {
+            start.setReuseOrder(reuse.createOrder());
+        }
+        return start.build();
     }
 
     public void setEnding(boolean isEnding) {

@@ -3,7 +3,6 @@ package io.spotline.scheduler.progress;
 import io.spotline.protocol.DefinitionSet;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
-import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.Failure;
@@ -50,6 +49,9 @@ public final class JobProgress {
     public void proposeRecords(JobRun job, BiConsumer<StageRun, StageCompleted> promoteRuns) {
         checkRejectedRecordCount(job);
         proposeFailure(job);
+        if (job.reuse.isAwaitingDependencies) {
+            return;
+        }
         for (StageRun stage; !job.isEnding && (stage = job.advancedStages.pollFirst()) != null; ) {
             if (stage.plan.getIsTemplate()) {
                 continue;
@@ -285,10 +287,6 @@ public final class JobProgress {
         if (SideOutputs.isUsedBy(stage.job.submission.getGraph())) {
             record.setSideOutput(
                     stage.results.sideOutput.sumResults().toBuilder().clearHeaderDefinitions());
-        }
-        if (stage.job.submission.getGraph().getHasCommands()) {
-            record.addAllProgramDigests(
-                    ProgramVersions.combineDigests(record.getSideOutput().getFileDigestsMap()));
         }
         List<Partition> files = stage.results.listFiles();
         for (Partition partition : files) {

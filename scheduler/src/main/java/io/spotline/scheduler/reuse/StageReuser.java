@@ -1,7 +1,9 @@
 package io.spotline.scheduler.reuse;
 
 import io.spotline.protocol.RetainedResults;
+import io.spotline.protocol.message.DependencyChanges;
 import io.spotline.protocol.message.JobFiles;
+import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.ReuseChecked;
@@ -21,7 +23,6 @@ import io.spotline.scheduler.progress.JobProgress;
 import io.spotline.scheduler.progress.PartitionCatalog;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.StoreCopier;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,8 +31,8 @@ import java.util.Set;
 
 /**
  * Gives a resumed job its reused stages as completed ones, collects their files from the workers,
- * and checks their programs and samples. From then on they are ordinary stages: a file that is
- * absent is restored or rebuilt, and must have its digest.
+ * and checks their samples. From then on they are ordinary stages: a file that is absent is
+ * restored or rebuilt, and must have its digest.
  */
 public final class StageReuser {
     /** After the first worker's reply, the others are awaited for this long. */
@@ -39,7 +40,6 @@ public final class StageReuser {
 
     private static final class Check {
         final Set<WorkerState> repliedWorkers = new HashSet<>();
-        final BitSet confirmedStageIndexes = new BitSet();
         final Set<Partition> pendingSamples = new LinkedHashSet<>();
         final ReuseChecked.Builder record = ReuseChecked.newBuilder();
         long deadlineMicros = Long.MAX_VALUE;
@@ -53,8 +53,7 @@ public final class StageReuser {
     private final PartitionCatalog catalog;
     private final CheckpointTransfers checkpoints;
     private final StoreCopier storeCopier;
-    private final Outages outages;
-    private final ExpectedWorkers expectedWorkers;
+    private final DependencyChecker dependencies;
     private final Outbox outbox;
 
     public StageReuser(
@@ -68,8 +67,7 @@ public final class StageReuser {
             Outages outages,
             ExpectedWorkers expectedWorkers,
             Outbox outbox) {
-        this.outages = outages;
-        this.expectedWorkers = expectedWorkers;
+        dependencies = new DependencyChecker(fleet, outages, expectedWorkers, outbox);
         this.jobsById = jobsById;
         this.fleet = fleet;
         this.lineage = lineage;
@@ -80,8 +78,34 @@ public final class StageReuser {
         this.outbox = outbox;
     }
 
-    /** Applies the results in the submission of {@code job} as if they were its own records. */
     public void addJob(JobRun job) {
+        if (job.reuse.isAwaitingDependencies) {
+            job.reuse.isAwaitingFiles = true;
+            dependencies.addJob(job);
+        } else {
+            adoptStages(job, DependencyChanges.getDefaultInstance());
+        }
+    }
+
+    public void applyDependencyReply(WorkerState worker, DependencyChanges reply) {
+        JobRun job = jobsById.get(reply.getJobId());
+        if (job != null) {
+            dependencies.applyReply(job, worker, reply);
+        }
+    }
+
+    public void applyDependencyChanges(JobRun job, DependencyChanges record) {
+        dependencies.removeJob(job);
+        adoptStages(job, record);
+        JobStart start = job.createJobStart();
+        fleet.getWorkers().forEach(worker -> outbox.getMessage(worker).addStartedJobs(start));
+    }
+
+    /** Applies the results of the unchanged stages as if they were the job's own records. */
+    private void adoptStages(JobRun job, DependencyChanges changes) {
+        job.reuse.applyChanges(changes);
+        job.reuse.isAwaitingFiles = !job.reuse.stageIndexes.isEmpty();
+        job.reuse.isUnchecked = job.reuse.isAwaitingFiles;
         for (StageRun stage : job.stages) {
             StageReuse reuse = job.reuse.getStage(stage.index);
             StageResult result = reuse.getResult();
@@ -131,19 +155,6 @@ public final class StageReuser {
         check.repliedWorkers.add(worker);
         check.deadlineMicros =
                 Math.min(check.deadlineMicros, outbox.getNowMicros() + REPLY_TIMEOUT_MICROS);
-        for (int row = 0; row < files.getProgramDigestsCount(); row++) {
-            int stageIndex = job.reuse.stageIndexes.get(row);
-            long digest = files.getProgramDigests(row);
-            if (digest == 0
-                    || job.reuse
-                            .getStage(stageIndex)
-                            .getResult()
-                            .getCompletion()
-                            .getProgramDigestsList()
-                            .contains(digest)) {
-                check.confirmedStageIndexes.set(stageIndex);
-            }
-        }
     }
 
     /** Call before the catalog gets {@code result}, which fails the job if its digest differs. */
@@ -175,6 +186,7 @@ public final class StageReuser {
 
     /** Starts the jobs whose files have been reported, and proposes the end of their checks. */
     public void advanceChecks() {
+        dependencies.advanceChecks();
         checksByJob.entrySet().removeIf(entry -> advanceCheck(entry.getKey(), entry.getValue()));
     }
 
@@ -190,11 +202,6 @@ public final class StageReuser {
                             || !check.repliedWorkers.containsAll(fleet.getWorkers()))) {
                 return false;
             }
-            job.reuse.stallReason = describeAwaitedProgram(job, check);
-            if (!job.reuse.stallReason.isEmpty()) {
-                check.deadlineMicros = outbox.getNowMicros() + REPLY_TIMEOUT_MICROS;
-                return false;
-            }
             startJob(job, check);
         }
         // A copy that was on its way must not take the place of the rebuild.
@@ -205,24 +212,6 @@ public final class StageReuser {
             outbox.proposeRecord(job.id, MetadataRecord.newBuilder().setReuseChecked(check.record));
         }
         return check.pendingSamples.isEmpty();
-    }
-
-    /** Returns "" unless a stage's programs differ on all workers so far, and others may follow. */
-    private String describeAwaitedProgram(JobRun job, Check check) {
-        boolean expectsWorkers =
-                outages.affectsJob(job)
-                        || expectedWorkers.isMissingWorkerSince(outbox.getNowMicros());
-        if (!job.reuse.isUnchecked || !expectsWorkers) {
-            return "";
-        }
-        return job.reuse.stageIndexes.stream()
-                .filter(index -> !check.confirmedStageIndexes.get(index))
-                .findFirst()
-                .map(
-                        index ->
-                                "no registered worker has the unchanged programs and files of the reused "
-                                        + job.stages.get(index))
-                .orElse("");
     }
 
     private void startJob(JobRun job, Check check) {
@@ -237,11 +226,6 @@ public final class StageReuser {
                             partition, result.getStoredFiles().getObjectIds(partition.index));
                 }
             }
-            if (job.reuse.isUnchecked && !check.confirmedStageIndexes.get(stageIndex)) {
-                progress.failStaleReuse(
-                        stage,
-                        "a program, file or variable that it uses has changed on the workers");
-            }
         }
         if (job.reuse.isUnchecked) {
             for (Partition partition : ReuseSamples.chooseSamples(job)) {
@@ -253,6 +237,7 @@ public final class StageReuser {
     }
 
     public void removeJob(JobRun job) {
+        dependencies.removeJob(job);
         checksByJob.remove(job);
     }
 }

@@ -5,6 +5,7 @@ import static io.spotline.scheduler.cluster.ScriptedCluster.JOB_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.Releases;
+import io.spotline.protocol.message.DependencyChanges;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobFiles;
 import io.spotline.protocol.message.JobReport;
@@ -24,6 +25,7 @@ import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +101,92 @@ class ResumeTest {
 
         assertThat(cluster.createReport().getReusedComputeSeconds())
                 .isEqualTo(singleCoreMicros / 1e6);
+    }
+
+    @Test
+    void reusesAStageOnceOneWorkerHasConfirmedItsDependencies() {
+        startJobWithDependencies();
+        assertThat(countChecks(1)).isEqualTo(1);
+        assertThat(countChecks(2)).isZero();
+
+        reportChanges(1, Map.of(0, "the tool is absent"));
+        assertThat(cluster.leases).isEmpty();
+        reportChanges(2, Map.of());
+        reportFiles(1, JOB_ID, 0, 1, 2);
+        reportFiles(2, JOB_ID);
+
+        assertThat(listSourceLeases()).hasSize(1);
+        assertThat(cluster.createReport().getStages(0).getReused()).isTrue();
+    }
+
+    @Test
+    void changedDependencyRerunsItsStageAlsoUnderANewLeader() {
+        startJobWithDependencies();
+        reportChanges(1, Map.of(0, "the tool has changed"));
+        reportChanges(2, Map.of(0, "the tool has changed"));
+        assertThat(listSourceLeases()).hasSize(TASK_COUNT);
+
+        cluster.replaceLeader();
+        cluster.registerWorker(cluster.createRegistration(1, 4).addJobIds(JOB_ID));
+        cluster.advanceTime(2 * GRACE_MICROS);
+        cluster.finishStagesBefore(2);
+
+        assertThat(cluster.isCommitDecided()).isTrue();
+        JobReport report = cluster.createReport();
+        assertThat(report.getStages(0).getReuseDescription()).isEqualTo("the tool has changed");
+        assertThat(report.getReusedComputeSeconds()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void asksAnotherWorkerIfTheFirstIsLostOrSilent(boolean isLost) {
+        startJobWithDependencies();
+
+        if (isLost) {
+            cluster.removeWorker(1);
+        } else {
+            cluster.advanceTime(11_000_000);
+        }
+        reportChanges(2, Map.of());
+
+        assertThat(cluster.createReport().getStages(0).getReused()).isTrue();
+    }
+
+    @Test
+    void newLeaderRepeatsAnUnfinishedCheckOfDependencies() {
+        startJobWithDependencies();
+
+        cluster.replaceLeader();
+        cluster.registerWorker(cluster.createRegistration(2, 4).addJobIds(JOB_ID));
+        cluster.advanceTime(2 * GRACE_MICROS);
+
+        assertThat(countChecks(2)).isEqualTo(1);
+        assertThat(cluster.leases).isEmpty();
+    }
+
+    private void startJobWithDependencies() {
+        StageResult.Builder result = createResult().toBuilder();
+        result.getCompletionBuilder()
+                .getSideOutputBuilder()
+                .getDependenciesBuilder()
+                .addRecordIdsBuilder();
+        startResumedJob(Releases.CURRENT.getName(), 1, result.build());
+    }
+
+    private int countChecks(long workerId) {
+        return cluster.messagesByWorkerId.get(workerId).stream()
+                .mapToInt(LeaderMessage::getDependencyChecksCount)
+                .sum();
+    }
+
+    private void reportChanges(long workerId, Map<Integer, String> differences) {
+        cluster.reportEvent(
+                workerId,
+                WorkerEvent.newBuilder()
+                        .setDependencyChanges(
+                                DependencyChanges.newBuilder()
+                                        .setJobId(JOB_ID)
+                                        .putAllDifferencesByStageIndex(differences)));
     }
 
     @Test
@@ -269,8 +357,7 @@ class ResumeTest {
     private void reportFiles(long workerId, long jobId, int... partitionIndexes) {
         cluster.reportEvent(
                 workerId,
-                WorkerEvent.newBuilder()
-                        .setReusedFiles(createFiles(jobId, partitionIndexes).addProgramDigests(0)));
+                WorkerEvent.newBuilder().setReusedFiles(createFiles(jobId, partitionIndexes)));
     }
 
     private static JobFiles.Builder createFiles(long jobId, int... partitionIndexes) {

@@ -1,12 +1,15 @@
 package io.spotline.worker.attempt;
 
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.external.DependencyDigester;
 import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.execution.task.OutputStore;
 import io.spotline.execution.task.RangeEnvironment;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.partition.Compression;
 import io.spotline.format.source.InputAnnotations;
+import io.spotline.protocol.message.DependencyRecord;
+import io.spotline.protocol.message.DependencyRecordId;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.storage.object.StorageException;
@@ -127,6 +130,16 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public boolean isJobResumable() {
         return !job.getDefinition().getRetainsNothing();
+    }
+
+    @Override
+    public DependencyDigester getDependencyDigester() {
+        return job.getDependencies().getDigester();
+    }
+
+    @Override
+    public DependencyRecordId storeDependencyRecord(DependencyRecord record) {
+        return job.getDependencies().storeRecord(record);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.spotline.execution.loader.LoadedJob;
 import io.spotline.format.source.SideFileSet;
 import io.spotline.plan.StageLookup;
 import io.spotline.plan.TaskStages;
+import io.spotline.protocol.message.DependencyCheck;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
@@ -63,6 +64,7 @@ public final class WorkerJob {
     private final BiConsumer<WorkerJob, TaskFailedException> abortListener;
 
     private final Path jarPathPrefix;
+    private final DependencyStore dependencies;
     private final JobThreads threads;
     private final SourceReadCounter sourceReads;
     private @Nullable InputFetch emptyFetch;
@@ -90,6 +92,8 @@ public final class WorkerJob {
         this.start = start;
 
         jarPathPrefix = services.fetchContext().directory().allocatePath("job", "-");
+        dependencies =
+                new DependencyStore(services.getLoop(), services.store(), start.getDefinition());
         threads = new JobThreads(services.getLoop(), new JobIdentity(jarPathPrefix));
         services.leaks().addRunningJob(start.getDefinition().getJobId());
         sourceReads =
@@ -101,6 +105,19 @@ public final class WorkerJob {
     /** Names a peer with the jar, also to an installation that is in progress. */
     public void setJarHolder(Peer holder) {
         start = start.toBuilder().clearJarHolders().addJarHolders(holder).build();
+    }
+
+    public DependencyStore getDependencies() {
+        return dependencies;
+    }
+
+    public void checkDependencies(DependencyCheck check) {
+        services.getLoop()
+                .runBlocking(
+                        () -> dependencies.checkStages(check),
+                        changes ->
+                                reportEvent(
+                                        WorkerEvent.newBuilder().setDependencyChanges(changes)));
     }
 
     public JobThreads getThreads() {
@@ -453,6 +470,7 @@ public final class WorkerJob {
     /** Frees everything once the last attempt has stopped. The caller cancels the attempts. */
     public void endJob() {
         isEnded = true;
+        dependencies.endJob();
         releaseSharedFetches();
 
         loadCancellation.interruptThreads();

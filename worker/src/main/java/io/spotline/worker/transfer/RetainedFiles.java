@@ -1,9 +1,6 @@
 package io.spotline.worker.transfer;
 
-import io.spotline.execution.external.ExternalValues;
-import io.spotline.protocol.ProgramVersions;
 import io.spotline.protocol.message.JobFiles;
-import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.RetainedUpload;
@@ -35,9 +32,6 @@ import org.slf4j.LoggerFactory;
  * running jobs, because they are evicted as those grow. Confined to the worker loop.
  */
 public final class RetainedFiles {
-    /** Differs from every recorded digest, and from 0, which confirms a stage. */
-    private static final long UNPROVEN_DIGEST = 1;
-
     private static final Logger LOG = LoggerFactory.getLogger(RetainedFiles.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
@@ -131,38 +125,9 @@ public final class RetainedFiles {
         }
     }
 
-    /** Gives {@code job} the files of its reused stages, and reports them and the programs. */
-    public void reuseFiles(WorkerJob job, JobStart start) {
-        ReuseOrder order = start.getReuseOrder();
-        services.getLoop()
-                .runBlocking(
-                        () -> digestPrograms(order),
-                        programDigests -> {
-                            if (!job.isEnded()) {
-                                job.reportEvent(
-                                        WorkerEvent.newBuilder()
-                                                .setReusedFiles(
-                                                        linkFiles(job, order)
-                                                                .addAllProgramDigests(
-                                                                        programDigests)));
-                            }
-                        });
-    }
-
-    private static List<Long> digestPrograms(ReuseOrder order) {
-
-        List<Long> digests = new ArrayList<>();
-        for (int row = 0; row < order.getStageIndexesCount(); row++) {
-            List<String> names = order.getCommandFiles(row).getFileNamesList();
-            digests.add(
-                    names.isEmpty()
-                            ? 0
-                            : ProgramVersions.combineDigests(ExternalValues.digestValues(names))
-                                    .stream()
-                                    .findFirst()
-                                    .orElse(UNPROVEN_DIGEST));
-        }
-        return digests;
+    /** Gives {@code job} the files of its reused stages, and reports them. */
+    public void reuseFiles(WorkerJob job, ReuseOrder order) {
+        job.reportEvent(WorkerEvent.newBuilder().setReusedFiles(linkFiles(job, order)));
     }
 
     private JobFiles.Builder linkFiles(WorkerJob job, ReuseOrder order) {

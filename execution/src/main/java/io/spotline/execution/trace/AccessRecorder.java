@@ -1,0 +1,369 @@
+package io.spotline.execution.trace;
+
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_BYTECODE;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_CONTENT;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_ENTRY;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_LISTING;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_MODIFICATION_TIME;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_PERMISSIONS;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_SIZE;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_VARIABLE;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import io.spotline.execution.external.Dependencies;
+import io.spotline.execution.external.DependencyDigester;
+import io.spotline.execution.external.DependencyKey;
+import io.spotline.execution.external.FileStatus;
+import io.spotline.execution.external.PythonBytecode;
+import io.spotline.protocol.message.DependencyKind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a command's accesses into dependencies. Each is recorded before the access, and compared
+ * again at each later one and at the end. Callers hold the instance's lock.
+ */
+final class AccessRecorder {
+    private static final int MAX_LINK_COUNT = 40;
+    private static final int SET_ID_BITS = 06000;
+    private static final Path ROOT = Path.of("/");
+    private static final Path PROC = Path.of("/proc");
+
+    /** Called once a system call has returned. */
+    interface Completion {
+        void recordResult(boolean hasSucceeded) throws IOException;
+    }
+
+    private final DependencyDigester digester;
+    private final PathScope scope;
+    private final boolean hasSandbox;
+    private final Dependencies dependencies = new Dependencies();
+
+    /** Content is hashed at the end, so that the command does not wait for it. */
+    private final Map<Path, FileStatus> statusesByReadFile = new HashMap<>();
+
+    private final Map<Path, FileStatus> statusesByExaminedFile = new HashMap<>();
+    private final Set<Path> recordedDirectories = new HashSet<>();
+    private final Set<Path> modifiedFiles = new HashSet<>();
+    private final Set<String> ownPids = new HashSet<>();
+    private final Set<String> examinedPids = new HashSet<>();
+    private boolean usesTemporaryDirectory;
+    private volatile String obstruction = "";
+
+    AccessRecorder(DependencyDigester digester, PathScope scope, boolean hasSandbox) {
+        this.digester = digester;
+        this.scope = scope;
+        this.hasSandbox = hasSandbox;
+    }
+
+    boolean isProven() {
+        return dependencies.isProven();
+    }
+
+    synchronized void markUnproven(String reason) {
+        dependencies.markUnproven(reason);
+    }
+
+    /** Notes that the command has done something that works only without tracing. */
+    void markObstructed(String action) {
+        obstruction = action;
+        markUnproven("its command has " + action);
+    }
+
+    String getObstruction() {
+        return obstruction;
+    }
+
+    void addProcess(int pid) {
+        ownPids.add(Integer.toString(pid));
+    }
+
+    /** Records the entry of {@code path} and {@code kinds}. Returns null unless it is external. */
+    @Nullable Path recordLookup(int pid, Path path, boolean followsLink, DependencyKind... kinds)
+            throws IOException {
+        Path file = resolveExternalPath(pid, path, followsLink);
+        if (file != null) {
+            recordEntry(file);
+            for (DependencyKind kind : kinds) {
+                recordDigest(kind, file);
+            }
+        }
+        return file;
+    }
+
+    /**
+     * Nearly all programs get the times of the files that they read, and new workers have other
+     * times. So a time counts only if the command does not read the file.
+     */
+    void recordStatus(int pid, Path path, boolean followsLink) throws IOException {
+        Path file = recordLookup(pid, path, followsLink);
+        if (file != null) {
+            recordVersion(
+                    statusesByExaminedFile, file, FileStatus.readStatus(file, NOFOLLOW_LINKS));
+        }
+    }
+
+    void recordRead(int pid, Path path) throws IOException {
+        recordContent(pid, resolvePath(pid, path, /* followsLink= */ true));
+    }
+
+    /** Returns where this JVM can read the program, or null if its lookup fails. */
+    @Nullable Path recordExecution(int pid, Path path) throws IOException {
+        Path file = resolvePath(pid, path, /* followsLink= */ true);
+        if (file == null) {
+            return null;
+        }
+        recordContent(pid, file);
+        FileStatus status = statusesByReadFile.get(file);
+        if (status != null) {
+            recordDigest(DEPENDENCY_KIND_PERMISSIONS, file);
+            if ((status.mode() & SET_ID_BITS) != 0) {
+                markObstructed("run the setuid or setgid program " + file);
+            }
+        }
+        return findInSandbox(pid, file);
+    }
+
+    private void recordContent(int pid, @Nullable Path file) throws IOException {
+        if (file == null || scope.isOwn(file)) {
+            return;
+        }
+        if (PythonBytecode.isCachePath(file) && file.toString().endsWith(".pyc")) {
+            recordDigest(DEPENDENCY_KIND_BYTECODE, file);
+            recordRead(pid, PythonBytecode.getSourcePath(file));
+        } else if (scope.isExternal(file)) {
+            recordEntry(file);
+            FileStatus status = FileStatus.readStatus(file);
+            if (status.isRegularFile()) {
+                recordVersion(
+                        statusesByReadFile,
+                        file,
+                        statusesByReadFile.containsKey(file)
+                                ? status
+                                : FileStatus.readSettledStatus(file));
+            } else if (status.exists() && !status.isDirectory()) {
+                markUnproven("its command has used the socket, FIFO or device " + file);
+            }
+        }
+    }
+
+    private void recordVersion(Map<Path, FileStatus> statusesByFile, Path file, FileStatus status) {
+        if (!status.isRegularFile()) {
+            return;
+        }
+        if (modifiedFiles.contains(file)) {
+            markUnproven("its command has used %s after modifying it".formatted(file));
+        } else if (!status.equals(statusesByFile.computeIfAbsent(file, _ -> status))) {
+            dependencies.markChanged(new DependencyKey(DEPENDENCY_KIND_CONTENT, file.toString()));
+        }
+    }
+
+    /** A file that is only written is no dependency, unless the write needs it or fails. */
+    @Nullable Completion recordWrite(int pid, Path path, boolean creates, boolean replaces)
+            throws IOException {
+        Path file = resolveExternalPath(pid, path, /* followsLink= */ true);
+        if (file == null) {
+            return null;
+        }
+        if (!creates) {
+            recordEntry(file);
+        }
+        return hasSucceeded -> {
+            if (!hasSucceeded) {
+                recordFailedWrite(file);
+            } else if (replaces && Files.isRegularFile(file)) {
+                scope.addOwnPath(file);
+            } else {
+                modifiedFiles.add(file);
+            }
+        };
+    }
+
+    /**
+     * A creation fails if the path exists, so it depends on its absence. That is not so for mkstemp
+     * and mkdtemp, which choose another name, and whose files are private.
+     */
+    @Nullable Completion recordCreation(int pid, Path path, boolean isPrivate) throws IOException {
+        return recordReplacement(
+                pid, path, /* needsAbsence= */ !(isPrivate && scope.isInTemporaryDirectory(path)));
+    }
+
+    @Nullable Completion recordReplacement(int pid, Path path, boolean needsAbsence)
+            throws IOException {
+        Path file = resolveExternalPath(pid, path, /* followsLink= */ false);
+        if (file == null) {
+            return null;
+        }
+        if (needsAbsence) {
+            recordEntry(file);
+        }
+        return hasSucceeded -> {
+            if (hasSucceeded) {
+                scope.addOwnPath(file);
+            } else {
+                recordFailedWrite(file);
+            }
+        };
+    }
+
+    private void recordFailedWrite(Path file) {
+        recordEntry(file);
+        recordDigest(DEPENDENCY_KIND_PERMISSIONS, file);
+        recordDigest(
+                DEPENDENCY_KIND_PERMISSIONS, Objects.requireNonNullElse(file.getParent(), ROOT));
+    }
+
+    /** If the removal succeeds, the comparison at the end finds a change. */
+    void recordRemoval(int pid, Path path) throws IOException {
+        Path file = recordLookup(pid, path, /* followsLink= */ false, DEPENDENCY_KIND_LISTING);
+        if (file != null) {
+            recordVersion(statusesByReadFile, file, FileStatus.readStatus(file, NOFOLLOW_LINKS));
+        }
+    }
+
+    private void recordEntry(Path file) {
+        recordDigest(DEPENDENCY_KIND_ENTRY, file);
+    }
+
+    private void recordDigest(DependencyKind kind, Path file) {
+        if ((kind == DEPENDENCY_KIND_ENTRY || kind == DEPENDENCY_KIND_PERMISSIONS)
+                && scope.isWorkerSpecific(file)) {
+            return;
+        }
+        usesTemporaryDirectory |= scope.dependsOnTemporaryDirectory(file);
+        String name = file.toString();
+        if (name.contains("\uFFFD")) {
+            markUnproven("its command has used path=" + name + ", which is not UTF-8");
+        }
+        digester.addCurrentDigest(dependencies, new DependencyKey(kind, name));
+    }
+
+    private @Nullable Path resolveExternalPath(int pid, Path path, boolean followsLink)
+            throws IOException {
+        Path file = resolvePath(pid, path, followsLink);
+        return file != null && scope.isExternal(file) ? file : null;
+    }
+
+    /**
+     * Resolves {@code path} as the kernel does for {@code pid}, and records the directories and
+     * links on the way. Returns null if the lookup fails before the last name.
+     */
+    private @Nullable Path resolvePath(int pid, Path path, boolean followsLink) throws IOException {
+        Deque<Path> names = new ArrayDeque<>();
+        path.forEach(names::add);
+        Path current = ROOT;
+        for (int linkCount = 0; !names.isEmpty(); ) {
+            Path directory = current;
+            current = resolveName(pid, directory, names.remove().toString());
+            if (recordedDirectories.contains(current) || (names.isEmpty() && !followsLink)) {
+                continue;
+            }
+            Path localPath = findInSandbox(pid, current);
+            FileStatus status = FileStatus.readStatus(localPath, NOFOLLOW_LINKS);
+            if (names.isEmpty() && !status.isSymbolicLink()) {
+                break;
+            }
+            boolean isExternal = scope.isExternal(current);
+            if (isExternal) {
+                recordEntry(current);
+            }
+            if (status.isSymbolicLink() && ++linkCount <= MAX_LINK_COUNT) {
+                Path target = Files.readSymbolicLink(localPath);
+                for (int index = target.getNameCount() - 1; index >= 0; index--) {
+                    names.addFirst(target.getName(index));
+                }
+                current = target.isAbsolute() ? ROOT : directory;
+            } else if (status.isDirectory() && isExternal) {
+                recordedDirectories.add(current);
+            } else if (!status.isDirectory() && !PythonBytecode.isCachePath(current)) {
+                return null;
+            }
+        }
+        return current;
+    }
+
+    private Path resolveName(int pid, Path directory, String name) throws IOException {
+        if (name.contains("\uFFFD")) {
+            throw new IOException("a name in directory=" + directory + " is not UTF-8");
+        }
+        if (directory.equals(PROC)) {
+            if (name.equals("self") || name.equals("thread-self")) {
+                return PROC.resolve(Integer.toString(pid));
+            }
+            if (Character.isDigit(name.charAt(0))) {
+                examinedPids.add(name);
+            }
+        }
+        return name.equals(".") || name.equals("..")
+                ? directory.resolve(name).normalize()
+                : directory.resolve(name);
+    }
+
+    private Path findInSandbox(int pid, Path file) {
+        return hasSandbox && scope.isPinned(file) ? Path.of("/proc/" + pid + "/root" + file) : file;
+    }
+
+    /** Returns the dependencies so far. Hashes files, and takes the lock only to copy its state. */
+    Dependencies collectDependencies() {
+        Dependencies result = new Dependencies();
+        Map<Path, FileStatus> readStatuses;
+        Map<Path, FileStatus> examinedStatuses;
+        synchronized (this) {
+            if (!ownPids.containsAll(examinedPids)) {
+                markUnproven("its command has examined another process in /proc");
+            }
+            dependencies.listKeys().stream()
+                    .filter(key -> !scope.isOwn(Path.of(key.name())))
+                    .forEach(key -> digester.addCurrentDigest(dependencies, key));
+            result.addDependencies(dependencies);
+            if (usesTemporaryDirectory) {
+                digester.addCurrentDigest(
+                        result,
+                        new DependencyKey(DEPENDENCY_KIND_VARIABLE, PathScope.TEMPORARY_VARIABLE));
+            }
+            readStatuses = new HashMap<>(statusesByReadFile);
+            examinedStatuses = new HashMap<>(statusesByExaminedFile);
+        }
+        examinedStatuses.forEach(
+                (file, status) -> {
+                    if (readStatuses.containsKey(file)) {
+                        addFile(result, file, status);
+                    } else {
+                        addFile(
+                                result,
+                                file,
+                                status,
+                                DEPENDENCY_KIND_SIZE,
+                                DEPENDENCY_KIND_MODIFICATION_TIME);
+                    }
+                });
+        readStatuses.forEach(
+                (file, status) -> addFile(result, file, status, DEPENDENCY_KIND_CONTENT));
+        digester.addEnvironment(result);
+        return result;
+    }
+
+    /** Adds the digests of {@code file}, which must still have {@code initialStatus}. */
+    private void addFile(
+            Dependencies result, Path file, FileStatus initialStatus, DependencyKind... kinds) {
+        for (DependencyKind kind : kinds) {
+            digester.addCurrentDigest(result, new DependencyKey(kind, file.toString()));
+        }
+        try {
+            if (!initialStatus.equals(FileStatus.readStatus(file, NOFOLLOW_LINKS))) {
+                result.markChanged(new DependencyKey(DEPENDENCY_KIND_CONTENT, file.toString()));
+            }
+        } catch (IOException exception) {
+            result.markUnproven(file + " cannot be examined: " + exception.getMessage());
+        }
+    }
+}

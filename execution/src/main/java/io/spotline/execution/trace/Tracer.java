@@ -1,0 +1,97 @@
+package io.spotline.execution.trace;
+
+import io.spotline.execution.process.ProcessTracer;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Dispatches the ptrace stops of one process and its descendants. */
+final class Tracer implements ProcessTracer {
+    private static final int EVENT_EXEC = 4;
+    private static final int EVENT_SECCOMP = 7;
+    private static final int EVENT_STOP = 128;
+    private static final int SIGTRAP = 5;
+
+    private final Ptrace ptrace = new Ptrace();
+    private final IgnoredSignals ignoredSignals = new IgnoredSignals(ptrace);
+    private final Map<Integer, AccessRecorder.Completion> completionsByPid = new HashMap<>();
+    private final AccessRecorder recorder;
+    private final SyscallDecoder decoder;
+
+    Tracer(AccessRecorder recorder, boolean hasSandbox) {
+        this.recorder = recorder;
+        decoder = new SyscallDecoder(ptrace, recorder, hasSandbox);
+    }
+
+    @Override
+    public void attachProcess(int pid) {
+        try {
+            if (!System.getProperty("os.arch").equals("amd64")) {
+                throw new IOException("the processor is not x86-64");
+            }
+            Ptrace.checkResult("PTRACE_SEIZE", ptrace.seizeProcess(pid));
+            ptrace.waitForStop(pid);
+            SeccompFilter.installFilter(ptrace, pid);
+            ptrace.resumeProcess(pid, /* stopsAtSyscall= */ false, 0);
+        } catch (IOException exception) {
+            ptrace.detachProcess(pid);
+            recorder.markUnproven("its command could not be traced: " + exception.getMessage());
+        }
+    }
+
+    @Override
+    public void handleStop(int pid, int waitStatus) {
+        int signal = waitStatus >> 8 & 0xff;
+        int event = waitStatus >> 16;
+        if (event == EVENT_STOP && signal != SIGTRAP) {
+            ptrace.listenToProcess(pid);
+            return;
+        }
+        boolean isSignal = event == 0 && signal != Ptrace.SYSCALL_STOP_SIGNAL;
+        synchronized (recorder) {
+            try {
+                recorder.addProcess(pid);
+                if (isSignal) {
+                    ignoredSignals.handleSignal(pid, signal);
+                } else if (event == 0 || event == EVENT_SECCOMP) {
+                    handleSyscall(pid, event, ptrace.readSyscallInfo(pid));
+                } else if (event == EVENT_EXEC) {
+                    handleExit(pid);
+                    decoder.decodeExecution(pid);
+                }
+            } catch (IOException | RuntimeException exception) {
+                // A process that has been killed does not make its system call.
+                if (ptrace.isStopped(pid)) {
+                    recorder.markUnproven(
+                            "a system call of its command could not be observed: "
+                                    + exception.getMessage());
+                }
+            }
+        }
+        ptrace.resumeProcess(
+                pid,
+                completionsByPid.containsKey(pid) || ignoredSignals.isContinuingWrite(pid),
+                isSignal ? signal : 0);
+    }
+
+    private void handleSyscall(int pid, int event, Ptrace.SyscallInfo info) throws IOException {
+        if (event == EVENT_SECCOMP) {
+            AccessRecorder.Completion completion = decoder.decodeSyscall(pid, info);
+            if (completion != null) {
+                completionsByPid.put(pid, completion);
+            }
+        } else if (info.isExit()) {
+            ignoredSignals.finishWrite(pid, info.numberOrResult());
+            AccessRecorder.Completion completion = completionsByPid.remove(pid);
+            if (completion != null) {
+                completion.recordResult(info.numberOrResult() >= 0);
+            }
+        }
+    }
+
+    @Override
+    public void handleExit(int pid) {
+        completionsByPid.remove(pid);
+        ignoredSignals.removeProcess(pid);
+    }
+}

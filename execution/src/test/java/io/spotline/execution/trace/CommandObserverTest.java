@@ -1,0 +1,266 @@
+package io.spotline.execution.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.execution.external.DependencyDigester;
+import io.spotline.execution.trace.TracedScripts.Trace;
+import io.spotline.protocol.message.DependencyRecord;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which changes of the machine invalidate the record of a script. */
+@Timeout(60)
+@EnabledOnOs(architectures = "amd64")
+class CommandObserverTest {
+    private static final String FILES =
+            """
+            mkdir bin data config logs python python/lab perl
+            echo 1 >data/panel_1.txt
+            echo 3 >data/panel_2.txt
+            ln -s panel_1.txt data/current
+            ln -s data release
+            echo "PANEL=$ROOT/data/panel_1.txt" >config/settings.env
+            printf 'first\\t%s\\n' "$ROOT/data/panel_1.txt" >config/samples.tsv
+            echo 'from . import model' >python/lab/__init__.py
+            echo 'DEPTH = 1' >python/lab/model.py
+            echo '$depth = 1;' >perl/Lab.pm
+            printf '#!/bin/sh\\necho 1\\n' >bin/interpreter
+            echo "#!$ROOT/bin/interpreter" >bin/tool
+            echo 'cat "$(dirname "$0")/../data/panel_1.txt"' >bin/wrapper
+            chmod +x bin/*
+            """;
+
+    private TracedScripts scripts;
+
+    @BeforeEach
+    void createMachine(@TempDir Path directory) throws Exception {
+        scripts = new TracedScripts(directory);
+        scripts.variables.put("PYTHONPATH", scripts.root + "/python");
+        scripts.variables.put("PERL5LIB", scripts.root + "/perl");
+        scripts.variables.put("MIN_DEPTH", "1");
+        scripts.changeFiles(FILES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ". $ROOT/config/settings.env; cat \"$PANEL\"",
+                "cut -f2 $ROOT/config/samples.tsv | xargs cat",
+                "F=$ROOT/data/panel_2.txt; cat ${F/_2/_1}",
+                "cat $ROOT//config/../data/./panel_*.txt",
+                "cd; cat release/../data/current",
+                "wrapper",
+                "ln -s $ROOT/data link; cat link/panel_1.txt",
+                "cp -r $ROOT/data .; cat data/panel_1.txt",
+                "exec 3<$ROOT/data; cat /dev/fd/3/panel_1.txt",
+                "cat /proc/self/root$ROOT/data/panel_1.txt",
+                "cat <>$ROOT/data/panel_1.txt",
+                "setsid --fork --wait cat $ROOT/data/panel_1.txt",
+                "(sleep 0.1; cat $ROOT/data/panel_1.txt) &",
+                "find $ROOT/data -name '*_1.txt' -execdir cat {} +",
+                "echo 'system(\"cat ~/data/panel_\" . 1 . \".txt\")' >generated; perl generated",
+                "awk -v f=$ROOT/data/panel 'BEGIN { getline row < (f \"_1.txt\"); print row }'",
+                "python3 -c 'import threading, pathlib; threading.Thread(target=lambda: print((pathlib.Path.home() / \"data/current\").read_text())).start()'"
+            })
+    void noticesAnEditOfAFile(String script) throws Exception {
+        assertThat(checkChangeIsNoticed(script, "echo 2 >data/panel_1.txt"))
+                .isEqualTo("the content of %s/data/panel_1.txt has changed", scripts.root);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiterString = " -> ",
+            quoteCharacter = '`',
+            value = {
+                "cat ~/data/panel_* -> echo 5 >data/panel_3.txt",
+                "ls -R ~/python -> mkdir python/lab/more",
+                "cat ~/data/new/file || echo absent -> mkdir data/new; echo 1 >data/new/file",
+                "test -e ~/data/panel_2.txt && echo exists -> rm data/panel_2.txt",
+                "test -s ~/data/panel_2.txt && echo filled -> : >data/panel_2.txt",
+                "test -x ~/data/panel_2.txt && echo program -> chmod +x data/panel_2.txt",
+                "test ~/data/panel_2.txt -nt ~/bin/tool && echo newer -> touch -d tomorrow data/panel_2.txt",
+                "cat ~/data/current; stat -Lc %Y ~/data/current -> touch -d yesterday data/current",
+                "stat -c %h ~/data/panel_1.txt -> ln data/panel_1.txt logs",
+                "cat ~/data/current -> ln -sf panel_2.txt data/current",
+                "readlink ~/release -> ln -sfn config release",
+                "ls ~/release/ -> ln -sfn config release",
+                "tool -> sed -i s/1/2/ bin/interpreter",
+                "sort /dev/null -> cp bin/tool bin/sort",
+                "command -v aligner -> cp bin/tool bin/aligner",
+                "mkdir ~/logs/lock && rmdir ~/logs/lock && echo locked -> mkdir logs/lock",
+                "echo 1 >~/reports/out && echo written -> mkdir reports",
+                "perl -MLab -e 'print $depth' -> sed -i s/1/2/ perl/Lab.pm",
+                "python3 -c 'import lab; print(lab.model.DEPTH)' -> echo DEPTH = 22 >python/lab/model.py",
+                "python3 -c 'import json; print(json.__file__)' -> touch python/json.py"
+            })
+    void noticesAnotherChange(String script, String change) throws Exception {
+        checkChangeIsNoticed(script, change);
+    }
+
+    @Test
+    void noticesAnEditOfASharedLibraryOrOfTheLoader() throws Exception {
+        Trace trace = scripts.traceScript("sort /dev/null");
+
+        assertThat(trace.dependencies().listKeys())
+                .extracting(key -> key.describeValue())
+                .anyMatch(text -> text.matches("the content of .*/libc[.-].*"))
+                .anyMatch(text -> text.matches("the content of .*/ld-.*"));
+    }
+
+    @Test
+    void noticesBytecodeThatPythonDoesNotCheck() throws Exception {
+        String compilation = "python3 -m compileall -fq --invalidation-mode unchecked-hash python";
+        scripts.changeFiles(compilation + "; echo DEPTH = 2 >python/lab/model.py");
+
+        checkChangeIsNoticed("python3 -c 'import lab; print(lab.model.DEPTH)'", compilation);
+    }
+
+    @Test
+    void noticesAWriteThroughASharedMapping() throws Exception {
+        try (FileChannel file =
+                FileChannel.open(
+                        scripts.root.resolve("data/panel_1.txt"),
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE)) {
+            MappedByteBuffer mapping = file.map(FileChannel.MapMode.READ_WRITE, 0, 1);
+            mapping.put(0, (byte) '7');
+            Trace trace = scripts.traceScript("cat ~/data/panel_1.txt");
+
+            mapping.put(0, (byte) '8');
+
+            assertThat(scripts.findDifference(trace)).contains("panel_1.txt");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MIN_DEPTH, variable MIN_DEPTH", "PATH, environment", "ADDED, environment"})
+    void noticesAChangeOfAVariable(String name, String difference) throws Exception {
+        Trace trace = scripts.traceScript("true");
+
+        scripts.variables.put(name, "2");
+
+        assertThat(scripts.findDifference(trace)).contains(difference);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "echo $USER on $HOSTNAME >&2; sort ~/data/current # ~/data/panel_2.txt",
+                "echo start >>~/logs/progress.txt; mkdir -p ~/logs; date >~/logs/$$",
+                "date >~/logs/temporary; cat ~/logs/temporary",
+                "F=$(mktemp); echo 1 >>$F; cat $F; rm $F",
+                "D=$(mktemp -d); cp ~/data/current $D; mkfifo $D/fifo; ls -l $D; rm -r $D",
+                "diff <(cat ~/data/current) /dev/stdin; head -c1 /dev/urandom /proc/meminfo; nproc",
+                "yes | head -1; timeout 0.05 sh -c 'while :; do cat ~/data/current; done' >/dev/null; :",
+                "tool; wrapper; perl -MLab -e 1",
+                "python3 -c 'import lab, multiprocessing, tempfile; tempfile.TemporaryFile(); multiprocessing.Pool(2).map(abs, [1])'"
+            })
+    void staysValidOnANewWorker(String script) throws Exception {
+        Trace trace = scripts.traceScript(script);
+        assertThat(trace.result().exit().status()).as(trace.result().errors()).isZero();
+        assertThat(scripts.findDifference(trace)).isEmpty();
+
+        scripts.changeFiles(
+                "rm -r *; " + FILES + "echo 4 >data/panel_2.txt; touch bin/other logs/a");
+        scripts.variables.put("HOSTNAME", "second");
+        scripts.variables.put("USER", "second");
+
+        assertThat(scripts.findDifference(trace)).isEmpty();
+    }
+
+    @Test
+    void temporaryDirectoryCountsOnlyForAFileThatWasInIt() throws Exception {
+        scripts.variables.put("TMPDIR", scripts.root + "/config");
+        Trace writer = scripts.traceScript("date >$(mktemp); test -w $TMPDIR");
+        Trace reader = scripts.traceScript("cat $TMPDIR/settings.env");
+
+        scripts.variables.put("TMPDIR", scripts.root + "/logs");
+        assertThat(scripts.findDifference(reader)).contains("TMPDIR");
+        scripts.changeFiles("rm -r config");
+        assertThat(scripts.findDifference(writer)).isEmpty();
+    }
+
+    @Test
+    void jvmStaysValid() throws Exception {
+        Path java = Path.of(System.getProperty("java.home"), "bin/java");
+
+        assertThat(scripts.findDifference(scripts.traceScript(java + " -version"))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiterString = " -> ",
+            quoteCharacter = '`',
+            value = {
+                "cat ~/data/current; echo 2 >~/data/current -> changed while it was in use",
+                "echo 1 >>~/logs/count; wc -l ~/logs/count -> after modifying it",
+                "mv ~/data/panel_2.txt . -> changed while it was in use",
+                "ls ~/logs; touch ~/logs/new -> the listing of",
+                "cat </dev/tcp/127.0.0.1/0 -> the network",
+                "python3 -c 'import socket; socket.socket(type=socket.SOCK_DGRAM)' -> datagram",
+                "exec 3<>~/fifo -> FIFO",
+                "cat /proc/$PPID/cmdline -> another process",
+                "unshare --mount true -> system call 272",
+                "cat ~/$'\\xff' -> not UTF-8"
+            })
+    void unobservableAccessProvesNothing(String script, String reason) throws Exception {
+        scripts.changeFiles("mkfifo fifo");
+
+        assertThat(scripts.traceScript(script).dependencies().getUnprovenReason()).contains(reason);
+    }
+
+    @Test
+    void recordsThousandsOfFilesAndHugeOnes() throws Exception {
+        scripts.changeFiles("cd logs; seq 3000 | xargs touch; truncate -s 2T ../huge");
+        Trace trace = scripts.traceScript("cat ~/logs/*; head -c1 ~/huge");
+        assertThat(scripts.findDifference(trace)).isEmpty();
+
+        scripts.changeFiles("echo 1 >>huge");
+
+        assertThat(scripts.findDifference(trace)).contains("huge");
+    }
+
+    @Test
+    void recordIsTheSameInEachWorkingDirectory() throws Exception {
+        String script = "cat ~/data/current >$PWD/copy; rm $(mktemp)";
+        DependencyRecord record = scripts.traceScript(script).dependencies().createRecord();
+
+        assertThat(scripts.traceScript(script).dependencies().createRecord()).isEqualTo(record);
+        assertThat(new DependencyDigester(scripts.variables).findDifference(record)).isEmpty();
+    }
+
+    @Test
+    void storesNoCredential() throws Exception {
+        String secret = System.getenv("AWS_SECRET_ACCESS_KEY");
+        scripts.variables.put("TOKEN", "Zq8x1");
+
+        assertThat(scripts.traceScript("echo $TOKEN").dependencies().createRecord().toString())
+                .doesNotContain("Zq8x1");
+        assertThat(scripts.traceScript("test -e /" + secret).dependencies().getUnprovenReason())
+                .contains("credential")
+                .doesNotContain(secret);
+    }
+
+    /** Returns the difference, and checks that {@code change} does alter the script's output. */
+    private String checkChangeIsNoticed(String script, String change) throws Exception {
+        Trace trace = scripts.traceScript(script);
+        assertThat(scripts.findDifference(trace)).isEmpty();
+
+        scripts.changeFiles(change);
+
+        String difference = scripts.findDifference(trace);
+        assertThat(scripts.runUntraced(script).output()).isNotEqualTo(trace.result().output());
+        assertThat(difference).isNotEmpty();
+        return difference;
+    }
+}

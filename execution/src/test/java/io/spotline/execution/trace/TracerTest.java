@@ -1,0 +1,83 @@
+package io.spotline.execution.trace;
+
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.execution.trace.TracedScripts.Result;
+import io.spotline.execution.trace.TracedScripts.Trace;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A traced script behaves like an untraced one. */
+@Timeout(60)
+@EnabledOnOs(architectures = "amd64")
+class TracerTest {
+    private TracedScripts scripts;
+
+    @BeforeEach
+    void createMachine(@TempDir Path directory) throws Exception {
+        scripts = new TracedScripts(directory);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "exit 7",
+                "kill -SEGV $$",
+                "kill -KILL $$",
+                "trap 'echo trapped' TRAP USR1; kill -TRAP $$; kill -USR1 $$",
+                "set -o pipefail; yes | head -1",
+                "exec setsid sh -c 'exit 3'",
+                "grep -E '^Sig(Blk|Ign)' /proc/self/status",
+                "sh -c 'kill -STOP $$; echo second' & sleep 0.3; echo first; while kill -CONT $!; do sleep 0.1; done 2>/dev/null",
+                "for i in $(seq 300); do true & test -f /etc/passwd || echo absent; done",
+                "python3 -c 'import os, threading; threading.Thread(target=os.execlp, args=(\"echo\", \"echo\", \"1\")).start()'",
+                // SIGCHLD arrives during a write to a full pipe, and during epoll_wait.
+                "python3 -c 'import os, time; os.fork() or (time.sleep(0.2), os._exit(0)); os.write(1, b\"%d\" % os.write(1, bytes(range(256)) * 4000))' | (sleep 1; cksum)",
+                "python3 -c 'import ctypes, os, time; os.fork() or (time.sleep(0.1), os._exit(0)); c = ctypes.CDLL(None); print(c.epoll_wait(c.epoll_create1(0), bytes(12), 1, 500))'"
+            })
+    void givesTheSameOutputAndStatus(String script) throws Exception {
+        Result expected = scripts.runUntraced(script);
+
+        Trace trace = scripts.traceScript(script);
+
+        assertThat(trace.result().output()).isEqualTo(expected.output());
+        assertThat(trace.result().exit().status()).isEqualTo(expected.exit().status());
+        assertThat(trace.dependencies().getUnprovenReason()).isEmpty();
+    }
+
+    @Test
+    void daemonKeepsWorkingAfterTheCommandHasExited() throws Exception {
+        scripts.traceScript(
+                "setsid sh -c 'until [ -e ~/start ]; do sleep 0.05; done; touch ~/end' &>/dev/null &");
+
+        Files.createFile(scripts.root.resolve("start"));
+
+        waitUntil("the daemon has created a file", () -> Files.exists(scripts.root.resolve("end")));
+    }
+
+    @Test
+    void reportsThePeakMemoryOfTheCommand() throws Exception {
+        Result result = scripts.traceScript("python3 -c 'b\"1\" * (40 << 20)'; :").result();
+
+        assertThat(result.exit().peakResidentBytes()).isBetween(40L << 20, 70L << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"perl -e 'syscall(101, 0, 0, 0, 0)'", "~/privileged"})
+    void namesTheRemedyForAProgramThatTracingObstructs(String script) throws Exception {
+        scripts.changeFiles("cp /bin/true privileged; chmod u+s privileged");
+
+        Trace trace = scripts.traceScript(script);
+
+        assertThat(trace.obstruction()).contains("withoutTracing");
+        assertThat(trace.dependencies().isProven()).isFalse();
+    }
+}

@@ -1,0 +1,143 @@
+package io.spotline.worker.job;
+
+import io.spotline.execution.external.DependencyDigester;
+import io.spotline.protocol.DependencyRecords;
+import io.spotline.protocol.message.DependencyChanges;
+import io.spotline.protocol.message.DependencyCheck;
+import io.spotline.protocol.message.DependencyRecord;
+import io.spotline.protocol.message.DependencyRecordId;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.worker.concurrent.WorkerLoop;
+import io.spotline.worker.store.StoreClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Uploads a job's dependency records, and checks those of its reused stages. Thread-safe. */
+public final class DependencyStore {
+    private static final Logger LOG = LoggerFactory.getLogger(DependencyStore.class);
+
+    /** A missing record only prevents a reuse, so no task waits for a slow store. */
+    private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+    private static final int CONCURRENT_READ_COUNT = 16;
+
+    private final WorkerLoop loop;
+    private final StoreClient store;
+    private final JobDefinition job;
+    private final Map<DependencyRecordId, CompletableFuture<Boolean>> uploadsById =
+            new ConcurrentHashMap<>();
+    private final DependencyDigester taskDigester = new DependencyDigester();
+    private volatile boolean isEnded;
+
+    DependencyStore(WorkerLoop loop, StoreClient store, JobDefinition job) {
+        this.loop = loop;
+        this.store = store;
+        this.job = job;
+    }
+
+    public DependencyDigester getDigester() {
+        return taskDigester;
+    }
+
+    /** Uploads each distinct record once. After the timeout, that continues in the background. */
+    public DependencyRecordId storeRecord(DependencyRecord record) {
+        byte[] bytes = record.toByteArray();
+        DependencyRecordId id = DependencyRecords.createId(job.getJobId(), bytes);
+        CompletableFuture<Boolean> upload = new CompletableFuture<>();
+        CompletableFuture<Boolean> earlierUpload = uploadsById.putIfAbsent(id, upload);
+        if (earlierUpload == null) {
+            startUpload(id, bytes, upload);
+            upload.completeOnTimeout(false, UPLOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        } else {
+            earlierUpload.join();
+        }
+        return id;
+    }
+
+    private void startUpload(
+            DependencyRecordId id, byte[] bytes, CompletableFuture<Boolean> upload) {
+        String uri = DependencyRecords.formatUri(job.getCheckpointUri(), id);
+        loop.runBlocking(
+                () -> {
+                    try {
+                        store.callOnce(objects -> objects.putIfAbsent(uri, bytes));
+                        upload.complete(true);
+                    } catch (IOException e) {
+                        LOG.info("Cannot upload {}: {}", uri, e.toString());
+                        upload.complete(false);
+                        loop.postAction(() -> scheduleRetry(id, bytes, upload));
+                    }
+                });
+    }
+
+    private void scheduleRetry(
+            DependencyRecordId id, byte[] bytes, CompletableFuture<Boolean> upload) {
+        loop.scheduleAction(
+                RETRY_DELAY,
+                () -> {
+                    if (!isEnded) {
+                        startUpload(id, bytes, upload);
+                    }
+                });
+    }
+
+    /** Reads the records and all files that they name. */
+    DependencyChanges checkStages(DependencyCheck check) {
+        DependencyDigester digester = new DependencyDigester();
+        DependencyChanges.Builder changes = DependencyChanges.newBuilder().setJobId(job.getJobId());
+        check.getSummariesByStageIndexMap()
+                .forEach(
+                        (stageIndex, summary) ->
+                                findDifference(summary.getRecordIdsList(), digester)
+                                        .ifPresent(
+                                                difference ->
+                                                        changes.putDifferencesByStageIndex(
+                                                                stageIndex, difference)));
+        return changes.build();
+    }
+
+    private Optional<String> findDifference(
+            List<DependencyRecordId> ids, DependencyDigester digester) {
+        return ids.stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_READ_COUNT, this::readRecord))
+                .flatMap(
+                        record ->
+                                record
+                                        .map(digester::findDifference)
+                                        .orElse(
+                                                Optional.of(
+                                                        "the record of its dependencies is missing or damaged"))
+                                        .stream())
+                .findFirst();
+    }
+
+    private Optional<DependencyRecord> readRecord(DependencyRecordId id) {
+        String uri = DependencyRecords.formatUri(job.getCheckpointUri(), id);
+        try {
+            byte[] bytes =
+                    store.callUntilAvailable(
+                            objects -> isEnded ? new byte[0] : objects.readBytes(uri));
+            return DependencyRecords.createId(id.getOwnerJobId(), bytes).equals(id)
+                    ? Optional.of(DependencyRecord.parseFrom(bytes))
+                    : Optional.empty();
+        } catch (IOException e) {
+            LOG.info("Cannot read {}: {}", uri, e.toString());
+            return Optional.empty();
+        }
+    }
+
+    void endJob() {
+        isEnded = true;
+    }
+}
