@@ -10,6 +10,7 @@ import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -53,6 +54,9 @@ public final class LocalInputs {
     }
 
     public ObjectInfo pinFile(Path file) throws IOException {
+        if (file.toFile().length() > remainingBytes) {
+            cleanPages(file);
+        }
         ObjectInfo version =
                 LocalFiles.findFile(file, /* includesChangeTime= */ true)
                         .orElseThrow(
@@ -67,6 +71,16 @@ public final class LocalInputs {
             digest = findManifestDigest(file.toRealPath());
         }
         return digest == null ? version : addDigest(version, digest);
+    }
+
+    /** A write through a shared mapping sets the change time only if its page is clean. */
+    private static void cleanPages(Path file) {
+        try (FileChannel channel = FileChannel.open(file)) {
+            channel.force(/* metaData= */ false);
+        } catch (IOException _) {
+            // A task reports an unreadable file, and a file system without fsync has no dirty
+            // pages.
+        }
     }
 
     public static ObjectInfo addDigest(ObjectInfo version, String digest) {

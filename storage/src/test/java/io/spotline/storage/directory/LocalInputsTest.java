@@ -2,6 +2,7 @@ package io.spotline.storage.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.storage.input.Globs;
@@ -13,8 +14,11 @@ import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
@@ -103,14 +107,24 @@ class LocalInputsTest {
         }
     }
 
-    /** Only a digest shows a write to a dirty page of a shared mapping, which sets no time. */
+    /** A write to a dirty page of a shared mapping sets no time. */
     @Test
-    @ExpectedToFail("A submission hashes at most MAX_HASHED_BYTES")
-    void pinsTheContentOfALargeInput() throws IOException {
+    void detectsAWriteToALargeInputThroughASharedMapping() throws Exception {
+        assumeThat(Files.getFileStore(directory).type()).isNotEqualTo("tmpfs");
         Path file = directory.resolve("input");
         writePrefix(file, "a", LocalInputs.MAX_HASHED_BYTES + 1);
+        try (FileChannel channel =
+                FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            MappedByteBuffer mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, 1);
+            mapping.put(0, (byte) 'b');
+            ObjectInfo pinned = pinFile(file);
+            // Longer than a tick of the kernel's clock.
+            Thread.sleep(50);
 
-        assertThat(LocalInputs.lacksDigest(pinFile(file))).isFalse();
+            mapping.put(0, (byte) 'c');
+
+            assertThat(pinFile(file)).isNotEqualTo(pinned);
+        }
     }
 
     private ObjectInfo pinFile(Path file) throws IOException {
