@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -33,19 +34,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class JobClasses {
     private final Class<?> jobClass;
-    private final String packagePrefix;
+    private final Predicate<String> ownClassTest;
     private final Map<String, Optional<ClassModel>> modelsByName = new HashMap<>();
     private final Map<MemberName, MethodBody> bodiesByMethod = new HashMap<>();
     private @Nullable JarContent jarContent;
 
     JobClasses(Class<?> jobClass) {
         this.jobClass = jobClass;
-        String packageName = jobClass.getPackageName() + ".";
+        ownClassTest = selectOwnClasses(jobClass.getName());
+    }
+
+    static Predicate<String> selectOwnClasses(String jobClassName) {
+        String packageName =
+                jobClassName.substring(0, Math.max(0, jobClassName.lastIndexOf('.'))) + ".";
         int secondPeriodIndex = packageName.indexOf('.', packageName.indexOf('.') + 1);
-        packagePrefix =
+        String packagePrefix =
                 secondPeriodIndex < 0
                         ? packageName
                         : packageName.substring(0, secondPeriodIndex + 1);
+        return name -> name.startsWith(packagePrefix) || name.indexOf('.') == name.lastIndexOf('.');
     }
 
     Class<?> getJobClass() {
@@ -207,8 +214,7 @@ final class JobClasses {
 
     /** True below the first two components of the job's package, and in packages with fewer. */
     boolean hasOwnPackage(String className) {
-        return className.startsWith(packagePrefix)
-                || className.indexOf('.') == className.lastIndexOf('.');
+        return ownClassTest.test(className);
     }
 
     private Optional<ClassModel> parseClass(String className) {

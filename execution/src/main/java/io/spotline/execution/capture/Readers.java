@@ -30,6 +30,11 @@ public final class Readers {
                                         : LIBRARY_METHODS);
     }
 
+    /** Returns a test of whether a class name is in one of the job's own packages. */
+    public static Predicate<String> selectOwnClasses(String jobClassName) {
+        return JobClasses.selectOwnClasses(jobClassName);
+    }
+
     /** Includes the JDK's methods, which are the readers of references to them. */
     static Stream<String> findReaders(JobClasses classes, Collection<MemberName> methods) {
         return methods.stream()

@@ -2,6 +2,7 @@ package io.spotline.execution.external;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.protocol.message.Dependency;
 import io.spotline.protocol.message.DependencyKind;
 import io.spotline.protocol.message.DependencyRecord;
@@ -19,15 +20,18 @@ import org.jspecify.annotations.Nullable;
  * its own instance.
  */
 public final class DependencyDigester {
+    private final String jarSha256;
     private final Map<String, String> variables;
     private final InheritedEnvironment environment;
     private final FileDigests files = new FileDigests();
 
-    public DependencyDigester() {
-        this(System.getenv());
+    /** {@code jarSha256} identifies the job's jar. */
+    public DependencyDigester(String jarSha256) {
+        this(jarSha256, System.getenv());
     }
 
-    public DependencyDigester(Map<String, String> variables) {
+    public DependencyDigester(String jarSha256, Map<String, String> variables) {
+        this.jarSha256 = jarSha256;
         this.variables = variables;
         environment = new InheritedEnvironment(variables);
     }
@@ -89,6 +93,7 @@ public final class DependencyDigester {
                         SecretDigests.digestValue(name, variables.get(name));
                 case DEPENDENCY_KIND_PROPERTY ->
                         SecretDigests.digestValue(name, findPropertyOption(name));
+                case DEPENDENCY_KIND_JAR -> Hashing.xxh3_64().hashCharsToLong(jarSha256);
                 case DEPENDENCY_KIND_HASHED_PATH -> HashedPaths.countPaths(name);
                 default -> digestPath(key.kind(), Path.of(name));
             };

@@ -21,6 +21,9 @@ public record DependencyKey(DependencyKind kind, String name) implements Compara
             case DEPENDENCY_KIND_ENVIRONMENT -> "the environment of the worker";
             case DEPENDENCY_KIND_INHERITED_VARIABLE, DEPENDENCY_KIND_VARIABLE ->
                     "the environment variable " + name;
+            case DEPENDENCY_KIND_JAR ->
+                    "the jar, in which a library has looked up %s by name,"
+                            .formatted(name.isEmpty() ? "classes" : name);
             case DEPENDENCY_KIND_PROPERTY -> "the system property " + name;
             case DEPENDENCY_KIND_ENTRY ->
                     "the existence, type, mode, owner or link target of " + name;

@@ -2,6 +2,7 @@ package io.spotline.execution.external;
 
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_CONTENT;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_HASHED_PATH;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_JAR;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_PROPERTY;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_TYPE;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_VARIABLE;
@@ -46,11 +47,14 @@ public final class ExternalReads {
 
     private final Set<Read> reads = ConcurrentHashMap.newKeySet();
     private final Map<DependencyKey, Dependencies> firstDigestsByKey = new ConcurrentHashMap<>();
-    private final DependencyDigester digester = new DependencyDigester();
+    private final DependencyDigester digester;
+    private final Predicate<String> isOwnClass;
     private final String resourceUrlPrefix;
     private volatile boolean hasStartedTask;
 
-    public ExternalReads(URL jarUrl) {
+    public ExternalReads(URL jarUrl, String jarSha256, Predicate<String> isOwnClass) {
+        digester = new DependencyDigester(jarSha256);
+        this.isOwnClass = isOwnClass;
         resourceUrlPrefix = "jar:" + jarUrl + "!/";
     }
 
@@ -143,9 +147,32 @@ public final class ExternalReads {
                     operands[index] = inputs.observeOperand(operands[index]);
                 }
             }
+            case CLASS_NAME -> {
+                for (Object operand : operands) {
+                    if (operand instanceof String name
+                            && isOwnClass.test(getElementClassName(name))) {
+                        recordClassLookup(readerName, name);
+                    }
+                }
+            }
+            case CLASS_NAMES -> recordClassLookup(readerName, "");
             case UNRECORDED -> recordUnprovenRead(readerName);
             case PATH_OR_WRITE, NONE -> {}
         }
+    }
+
+    /**
+     * No analysis can tell which members of the class a library then uses. A stage's identity
+     * covers the lookups of own code.
+     */
+    private void recordClassLookup(String readerName, String className) {
+        if (!isOwnClass.test(readerName.substring(0, readerName.lastIndexOf('.')))) {
+            recordRead(readerName, new DependencyKey(DEPENDENCY_KIND_JAR, className));
+        }
+    }
+
+    private static String getElementClassName(String name) {
+        return name.startsWith("[") ? name.substring(name.indexOf('L') + 1) : name;
     }
 
     private void recordUnprovenRead(String readerName) {

@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /**
- * What a method of the JDK reads from outside the JVM. The first constant applies whose pattern
+ * What a method of the JDK reads besides its arguments. The first constant applies whose pattern
  * matches the start of {@code class.method(descriptor)}, with the class's internal name.
  */
 public enum ReadKind {
@@ -30,6 +30,15 @@ public enum ReadKind {
     REFLECTION(
             "java/lang/reflect/(Method\\.invoke|Constructor\\.newInstance)",
             "java/lang/invoke/MethodHandles\\$Lookup\\.(find(Static|Virtual|Constructor)|unreflect(Constructor)?)\\("),
+    /** Gets a class by the name among its arguments. */
+    CLASS_NAME(
+            "java/lang/Class\\.forName\\(",
+            "java/lang/invoke/MethodHandles\\$Lookup\\.findClass\\(",
+            "[^.]*\\.loadClass\\(Ljava/lang/String;"),
+    /** Gets classes by names that are not among its arguments. */
+    CLASS_NAMES(
+            "java/io/ObjectInput(Stream)?\\.read(Object|Unshared)\\(",
+            "java/beans/(XMLDecoder\\.readObject|Beans\\.instantiate)\\("),
     /** Only computes a path, or writes a file. */
     PATH_OR_WRITE(
             "java/io/File\\.(<init>|get(Name|Parent|Path|Absolute|Class)|isAbsolute|to[A-Z]|equals|hashCode|compareTo|deleteOnExit)",
@@ -71,7 +80,8 @@ public enum ReadKind {
         if (!(className.startsWith("java")
                 || className.startsWith("jdk")
                 || className.startsWith("xml", "org/".length())
-                || methodName.startsWith("define"))) {
+                || methodName.startsWith("define")
+                || methodName.equals("loadClass"))) {
             return NONE;
         }
         return KINDS_BY_JDK_METHOD.computeIfAbsent(

@@ -22,6 +22,7 @@ import java.util.Enumeration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.jar.Manifest;
 import java.util.zip.ZipEntry;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ public final class JobClassLoader extends URLClassLoader
     private final JobJar jar;
     private final CodeSource codeSource;
     private final Consumer<String> jvmWideCallListener;
-    private final ExternalReads externalReads;
+    private volatile ExternalReads externalReads;
     private volatile boolean observesReads;
     private volatile boolean mayChangeJvm;
 
@@ -61,12 +62,13 @@ public final class JobClassLoader extends URLClassLoader
                 getPlatformClassLoader());
         this.jvmWideCallListener = jvmWideCallListener;
         codeSource = new CodeSource(getURLs()[0], (CodeSigner[]) null);
-        externalReads = new ExternalReads(codeSource.getLocation());
+        externalReads = new ExternalReads(codeSource.getLocation(), "", _ -> false);
         jar = new JobJar(jarFile);
     }
 
     /** Call before the first class is loaded. */
-    public void observeReads() {
+    public void observeReads(String jarSha256, Predicate<String> isOwnClass) {
+        externalReads = new ExternalReads(codeSource.getLocation(), jarSha256, isOwnClass);
         observesReads = true;
     }
 

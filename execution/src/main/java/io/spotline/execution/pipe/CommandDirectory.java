@@ -109,6 +109,14 @@ final class CommandDirectory implements Closeable {
         recordDependencies();
     }
 
+    /** Call before an output file is read, because it can be a link to any file. */
+    void recordOutputFile(Path file) throws IOException {
+        if (observer != null && !file.toRealPath().startsWith(root.toRealPath())) {
+            observer.recordRead(file);
+            recordDependencies();
+        }
+    }
+
     private void recordDependencies() {
         SideOutputCollector sideOutput = context.task().getSideOutput();
         if (sideOutput == null || !context.task().getEnvironment().isJobResumable()) {

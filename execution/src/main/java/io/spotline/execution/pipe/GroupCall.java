@@ -247,6 +247,7 @@ final class GroupCall implements CommandCall {
                     "the %s has no file \"%s\"; its files are %.500s"
                             .formatted(directory.describeOutput(), fileName, listOutputFiles()));
         }
+        runFileAction(() -> directory.recordOutputFile(path));
         return path;
     }
 

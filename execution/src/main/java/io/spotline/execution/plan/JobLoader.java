@@ -2,6 +2,7 @@ package io.spotline.execution.plan;
 
 import io.spotline.api.Job;
 import io.spotline.execution.InvalidJobException;
+import io.spotline.execution.capture.Readers;
 import io.spotline.execution.jvm.JobDefaultsScope;
 import io.spotline.execution.loader.JobClassLoader;
 import io.spotline.execution.loader.LoadedJob;
@@ -87,7 +88,8 @@ public final class JobLoader {
 
         if (context instanceof DefinitionContext.Worker(JobStart start)
                 && start.getGraph().getHasCommands()) {
-            classLoader.observeReads();
+            classLoader.observeReads(
+                    start.getDefinition().getJarSha256(), Readers.selectOwnClasses(className));
         }
         try {
             return planJob(createJob(classLoader, jar, className), context, classLoader::closeJar);

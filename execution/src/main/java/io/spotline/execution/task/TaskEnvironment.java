@@ -84,7 +84,7 @@ public interface TaskEnvironment extends SourceEnvironment {
 
     /** Returns the instance that the job's commands share, so that each file is hashed once. */
     default DependencyDigester getDependencyDigester() {
-        return new DependencyDigester();
+        return new DependencyDigester(/* jarSha256= */ "");
     }
 
     /** Makes {@code record} available to the jobs that resume this one. */

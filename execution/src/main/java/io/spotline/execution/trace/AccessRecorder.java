@@ -41,6 +41,17 @@ final class AccessRecorder {
     /** Called once a system call has returned. */
     interface Completion {
         void recordResult(boolean hasSucceeded) throws IOException;
+
+        static @Nullable Completion combineCompletions(
+                @Nullable Completion first, @Nullable Completion second) {
+            if (first == null || second == null) {
+                return first == null ? second : first;
+            }
+            return hasSucceeded -> {
+                first.recordResult(hasSucceeded);
+                second.recordResult(hasSucceeded);
+            };
+        }
     }
 
     private final DependencyDigester digester;
@@ -52,6 +63,7 @@ final class AccessRecorder {
     private final Map<Path, FileStatus> statusesByReadFile = new HashMap<>();
 
     private final Map<Path, FileStatus> statusesByExaminedFile = new HashMap<>();
+    private final TimeUses timeUses = new TimeUses();
     private final Set<Path> recordedDirectories = new HashSet<>();
     private final Set<Path> modifiedFiles = new HashSet<>();
     private final Set<String> ownPids = new HashSet<>();
@@ -87,6 +99,11 @@ final class AccessRecorder {
         ownPids.add(Integer.toString(pid));
     }
 
+    /** Call when {@code pid} has exited or has executed another program. */
+    synchronized void endProgram(int pid) {
+        timeUses.endThread(pid);
+    }
+
     /** Records the entry of {@code path} and {@code kinds}. Returns null unless it is external. */
     @Nullable Path recordLookup(int pid, Path path, boolean followsLink, DependencyKind... kinds)
             throws IOException {
@@ -100,13 +117,10 @@ final class AccessRecorder {
         return file;
     }
 
-    /**
-     * Nearly all programs get the times of the files that they read, and new workers have other
-     * times. So a time counts only if the command does not read the file.
-     */
     void recordStatus(int pid, Path path, boolean followsLink) throws IOException {
         Path file = recordLookup(pid, path, followsLink);
         if (file != null) {
+            timeUses.addExamination(pid, file);
             recordVersion(
                     statusesByExaminedFile, file, FileStatus.readStatus(file, NOFOLLOW_LINKS));
         }
@@ -125,6 +139,7 @@ final class AccessRecorder {
         recordContent(pid, file);
         FileStatus status = statusesByReadFile.get(file);
         if (status != null) {
+            timeUses.addExecution(file);
             recordDigest(DEPENDENCY_KIND_PERMISSIONS, file);
             if ((status.mode() & SET_ID_BITS) != 0) {
                 markObstructed("run the setuid or setgid program " + file);
@@ -137,10 +152,12 @@ final class AccessRecorder {
         if (file == null || scope.isOwn(file)) {
             return;
         }
-        if (PythonBytecode.isCachePath(file) && file.toString().endsWith(".pyc")) {
+        boolean isBytecode = PythonBytecode.isCachePath(file) && file.toString().endsWith(".pyc");
+        if (isBytecode && hasExaminedSource(pid, file)) {
             recordDigest(DEPENDENCY_KIND_BYTECODE, file);
             recordRead(pid, PythonBytecode.getSourcePath(file));
-        } else if (scope.isExternal(file)) {
+        } else if (isBytecode || scope.isExternal(file)) {
+            timeUses.addRead(pid, file);
             recordEntry(file);
             FileStatus status = FileStatus.readStatus(file);
             if (status.isRegularFile()) {
@@ -154,6 +171,22 @@ final class AccessRecorder {
                 markUnproven("its command has used the socket, FIFO or device " + file);
             }
         }
+    }
+
+    /** An import compares a cache entry with its source, but a direct execution does not. */
+    private boolean hasExaminedSource(int pid, Path entry) throws IOException {
+        return statusesByExaminedFile.containsKey(
+                resolvePath(pid, PythonBytecode.getSourcePath(entry), /* followsLink= */ true));
+    }
+
+    /** For a file that is opened for reading, and created if it is absent. */
+    @Nullable Completion recordReadOrCreation(int pid, Path path) throws IOException {
+        Path file = resolveExternalPath(pid, path, /* followsLink= */ true);
+        if (file != null && !Files.exists(file)) {
+            return recordCreation(pid, file, /* isPrivate= */ false);
+        }
+        recordContent(pid, file);
+        return null;
     }
 
     private void recordVersion(Map<Path, FileStatus> statusesByFile, Path file, FileStatus status) {
@@ -222,12 +255,16 @@ final class AccessRecorder {
                 DEPENDENCY_KIND_PERMISSIONS, Objects.requireNonNullElse(file.getParent(), ROOT));
     }
 
-    /** If the removal succeeds, the comparison at the end finds a change. */
-    void recordRemoval(int pid, Path path) throws IOException {
+    /** Also for the source of a rename. Whether rmdir fails depends on the listing. */
+    @Nullable Completion recordRemoval(int pid, Path path) throws IOException {
         Path file = recordLookup(pid, path, /* followsLink= */ false, DEPENDENCY_KIND_LISTING);
-        if (file != null) {
-            recordVersion(statusesByReadFile, file, FileStatus.readStatus(file, NOFOLLOW_LINKS));
-        }
+        return file == null
+                ? null
+                : hasSucceeded -> {
+                    if (hasSucceeded) {
+                        markUnproven("its command has moved or deleted " + file);
+                    }
+                };
     }
 
     private void recordEntry(Path file) {
@@ -317,6 +354,7 @@ final class AccessRecorder {
         Dependencies result = new Dependencies();
         Map<Path, FileStatus> readStatuses;
         Map<Path, FileStatus> examinedStatuses;
+        Set<Path> timedFiles;
         synchronized (this) {
             if (!ownPids.containsAll(examinedPids)) {
                 markUnproven("its command has examined another process in /proc");
@@ -330,12 +368,13 @@ final class AccessRecorder {
                         result,
                         new DependencyKey(DEPENDENCY_KIND_VARIABLE, PathScope.TEMPORARY_VARIABLE));
             }
+            timedFiles = timeUses.listFiles();
             readStatuses = new HashMap<>(statusesByReadFile);
             examinedStatuses = new HashMap<>(statusesByExaminedFile);
         }
         examinedStatuses.forEach(
                 (file, status) -> {
-                    if (readStatuses.containsKey(file)) {
+                    if (!timedFiles.contains(file)) {
                         addFile(result, file, status);
                     } else {
                         addFile(

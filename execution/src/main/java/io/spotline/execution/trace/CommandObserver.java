@@ -45,6 +45,13 @@ public final class CommandObserver {
         return new Tracer(recorder, hasSandbox);
     }
 
+    /** Records that this JVM reads {@code file} on the command's behalf. */
+    public void recordRead(Path file) throws IOException {
+        synchronized (recorder) {
+            recorder.recordRead((int) ProcessHandle.current().pid(), file.toAbsolutePath());
+        }
+    }
+
     /** Call after a process has succeeded. Reads the files that it has read. */
     public Dependencies collectDependencies() {
         return recorder.collectDependencies();

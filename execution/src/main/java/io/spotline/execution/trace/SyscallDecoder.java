@@ -124,13 +124,18 @@ final class SyscallDecoder {
             case RENAME, RENAME_WITH_FLAGS -> {
                 long flags = syscall.operation() == Operation.RENAME ? 0 : (int) arguments[4];
                 Path target = readPath(pid, syscall, arguments, syscall.getTargetIndex());
-                if (target != null && (flags & RENAME_EXCHANGE) != 0) {
-                    recorder.recordRemoval(pid, target);
+                if (target == null) {
+                    return null;
                 }
-                recorder.recordRemoval(pid, path);
-                return target == null ? null : recorder.recordReplacement(pid, target, flags != 0);
+                return Completion.combineCompletions(
+                        recorder.recordRemoval(pid, path),
+                        (flags & RENAME_EXCHANGE) != 0
+                                ? recorder.recordRemoval(pid, target)
+                                : recorder.recordReplacement(pid, target, flags != 0));
             }
-            case REMOVE -> recorder.recordRemoval(pid, path);
+            case REMOVE -> {
+                return recorder.recordRemoval(pid, path);
+            }
             case EXECUTE -> recordExecution(pid, path);
             case STAT -> recorder.recordStatus(pid, path, /* followsLink= */ true);
             case LSTAT -> recorder.recordStatus(pid, path, /* followsLink= */ false);
@@ -172,6 +177,8 @@ final class SyscallDecoder {
         boolean truncates = (flags & O_TRUNC) != 0;
         if ((flags & (O_PATH | O_DIRECTORY)) != 0) {
             recorder.recordStatus(pid, path, (flags & O_NOFOLLOW) == 0);
+            recorder.recordLookup(
+                    pid, path, (flags & O_NOFOLLOW) == 0, DEPENDENCY_KIND_PERMISSIONS);
             return null;
         }
         if (creates && (flags & O_EXCL) != 0) {
@@ -180,11 +187,11 @@ final class SyscallDecoder {
         if ((flags & O_ACCMODE) == O_WRONLY || truncates) {
             return recorder.recordWrite(pid, path, creates, truncates);
         }
-        if (creates && !Files.exists(path)) {
-            return recorder.recordCreation(pid, path, /* isPrivate= */ false);
-        }
         if ((flags & O_ACCMODE) != O_RDONLY) {
             recorder.recordLookup(pid, path, true, DEPENDENCY_KIND_PERMISSIONS);
+        }
+        if (creates) {
+            return recorder.recordReadOrCreation(pid, path);
         }
         recorder.recordRead(pid, path);
         return null;

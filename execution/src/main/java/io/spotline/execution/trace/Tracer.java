@@ -93,5 +93,6 @@ final class Tracer implements ProcessTracer {
     public void handleExit(int pid) {
         completionsByPid.remove(pid);
         ignoredSignals.removeProcess(pid);
+        recorder.endProgram(pid);
     }
 }

@@ -127,17 +127,23 @@ class PipeByKeyTest {
                 .containsExactly("done");
     }
 
-    @Test
-    void recordsAFileThatASideScriptReads() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"cp %s result", "ln -s %s result"})
+    void recordsAFileThatASideScriptReadsOrLinks(String text) throws Exception {
         Path panel = Files.writeString(directory.resolve("panel.txt"), "1");
-        Path script = Files.writeString(directory.resolve("run.sh"), "cat " + panel);
+        Path script = Files.writeString(directory.resolve("run.sh"), text.formatted(panel));
         Command command = Command.create("sh", "run.sh").withSideFiles(script.toString());
         Job job =
                 pipeline ->
                         pipeline.range(1)
                                 .keyByLong(number -> number)
                                 .pipeByKey(
-                                        command, String.class, (_, _, call, _) -> call.runCommand())
+                                        command,
+                                        String.class,
+                                        (_, _, call, output) -> {
+                                            call.runCommand();
+                                            call.readFile("result", LINES, output);
+                                        })
                                 .writeText("lines", line -> line);
 
         try (RecordingJob recording = new RecordingJob(JobLoader.loadJob(job, Map.of()))) {

@@ -50,6 +50,7 @@ final class EditedJobs {
                     public Mapper(Object option) { this.option = option; }
                 }
                 public static String readFile(String name) throws Exception { return java.nio.file.Files.readString(java.nio.file.Path.of(name)); }
+                public static Object callByName(String name) throws Exception { return Class.forName(name).getMethod("getValue").invoke(null); }
                 public static String describeObject(Object value) { return "" + value; }
                 public static long getLinkedValue() { return Jama.Maths.getValue(); }
             }

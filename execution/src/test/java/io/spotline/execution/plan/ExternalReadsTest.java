@@ -24,6 +24,7 @@ class ExternalReadsTest {
     private static final String MEMBERS =
             """
             static class Base { static String readText() throws Exception { return Files.readString(Path.of(FILE)); } }
+            public static class Scorer { public static int getValue() { return 1; } }
             static class Cache extends Base {
                 static String text;
                 static synchronized String getText() { return text == null ? text = callUnchecked(() -> Cache.readText()) : text; }
@@ -64,12 +65,12 @@ class ExternalReadsTest {
             })
     void editOfAFileChangesItsRecordedDigest(String body) throws Exception {
         DependencyRecord record = recordReads(body).record;
-        assertThat(new DependencyDigester().findDifference(record)).isEmpty();
+        assertThat(new DependencyDigester("").findDifference(record)).isEmpty();
 
         Files.writeString(file, "20");
         Files.writeString(Path.of(file + ".new"), "");
 
-        assertThat(new DependencyDigester().findDifference(record)).isPresent();
+        assertThat(new DependencyDigester("").findDifference(record)).isPresent();
     }
 
     @ParameterizedTest
@@ -86,6 +87,16 @@ class ExternalReadsTest {
 
         assertThat(recordReads(body.formatted("", statement))).isEqualTo(NO_READS);
         assertThat(recordReads(body.formatted("SYSTEM", statement)).isProven).isFalse();
+    }
+
+    @Test
+    void ownClassThatALibraryFindsByNameRequiresTheSameJar() throws Exception {
+        Reads reads =
+                recordReads("com.vendor.library.Library.callByName(\"org.example.Edited$Scorer\")");
+
+        assertThat(new DependencyDigester("").findDifference(reads.record)).isEmpty();
+        assertThat(new DependencyDigester("other").findDifference(reads.record).orElseThrow())
+                .contains("looked up org.example.Edited$Scorer");
     }
 
     @Test
@@ -116,7 +127,7 @@ class ExternalReadsTest {
 
         assertThat(reads.listValues())
                 .containsExactly("VARIABLE:ABSENT", "VARIABLE:PATH", "PROPERTY:depth");
-        assertThat(new DependencyDigester(Map.of()).findDifference(reads.record))
+        assertThat(new DependencyDigester("", Map.of()).findDifference(reads.record))
                 .contains("the environment variable PATH has changed");
     }
 
@@ -145,7 +156,8 @@ class ExternalReadsTest {
                 "Files.writeString(Path.of(FILE).resolveSibling(\"log\"), \"row\")",
                 "String.class.getMethod(\"length\").invoke(\"text\")",
                 "{ try (var input = Edited.class.getResource(\"/value.txt\").openStream()) { return input.read(); } }",
-                "com.vendor.library.Library.getValue()"
+                "com.vendor.library.Library.getValue()",
+                "com.vendor.library.Library.callByName(\"com.vendor.library.Library\")"
             })
     void recordsNothingElse(String body) throws Exception {
         assertThat(recordReads(body)).isEqualTo(NO_READS);

@@ -65,6 +65,7 @@ class CommandObserverTest {
                 "exec 3<$ROOT/data; cat /dev/fd/3/panel_1.txt",
                 "cat /proc/self/root$ROOT/data/panel_1.txt",
                 "cat <>$ROOT/data/panel_1.txt",
+                "ln -s $ROOT/data/current link; cat <>/proc/self/cwd/link",
                 "setsid --fork --wait cat $ROOT/data/panel_1.txt",
                 "(sleep 0.1; cat $ROOT/data/panel_1.txt) &",
                 "find $ROOT/data -name '*_1.txt' -execdir cat {} +",
@@ -90,6 +91,8 @@ class CommandObserverTest {
                 "test -x ~/data/panel_2.txt && echo program -> chmod +x data/panel_2.txt",
                 "test ~/data/panel_2.txt -nt ~/bin/tool && echo newer -> touch -d tomorrow data/panel_2.txt",
                 "cat ~/data/current; stat -Lc %Y ~/data/current -> touch -d yesterday data/current",
+                "find ~/data -name '*_?.txt' -newermt 2001-01-01 | xargs cat -> touch -d 2000-01-01 data/panel_1.txt",
+                "test ~/data/panel_2.txt -ot ~/data/current || exec cat ~/data/panel_?.txt -> touch -d tomorrow data/current",
                 "stat -c %h ~/data/panel_1.txt -> ln data/panel_1.txt logs",
                 "cat ~/data/current -> ln -sf panel_2.txt data/current",
                 "readlink ~/release -> ln -sfn config release",
@@ -126,6 +129,15 @@ class CommandObserverTest {
     }
 
     @Test
+    void noticesBytecodeThatIsRunDirectly() throws Exception {
+        String compilation = "python3 -m compileall -fq config";
+        scripts.changeFiles(
+                "echo 'print(1)' >config/m.py; " + compilation + "; echo 'print(2)' >config/m.py");
+
+        checkChangeIsNoticed("python3 ~/config/__pycache__/m.*.pyc", compilation);
+    }
+
+    @Test
     void noticesAWriteThroughASharedMapping() throws Exception {
         try (FileChannel file =
                 FileChannel.open(
@@ -159,7 +171,7 @@ class CommandObserverTest {
                 "echo start >>~/logs/progress.txt; mkdir -p ~/logs; date >~/logs/$$",
                 "date >~/logs/temporary; cat ~/logs/temporary",
                 "F=$(mktemp); echo 1 >>$F; cat $F; rm $F",
-                "D=$(mktemp -d); cp ~/data/current $D; mkfifo $D/fifo; ls -l $D; rm -r $D",
+                "D=$(mktemp -d); cat ~/data/current >$D/copy; mkfifo $D/fifo; ls -l $D; rm -r $D",
                 "diff <(cat ~/data/current) /dev/stdin; head -c1 /dev/urandom /proc/meminfo; nproc",
                 "yes | head -1; timeout 0.05 sh -c 'while :; do cat ~/data/current; done' >/dev/null; :",
                 "tool; wrapper; perl -MLab -e 1",
@@ -204,7 +216,8 @@ class CommandObserverTest {
             value = {
                 "cat ~/data/current; echo 2 >~/data/current -> changed while it was in use",
                 "echo 1 >>~/logs/count; wc -l ~/logs/count -> after modifying it",
-                "mv ~/data/panel_2.txt . -> changed while it was in use",
+                "mv ~/data/panel_2.txt . -> moved or deleted",
+                "perl -e 'rename \"$ENV{ROOT}/data\", \"d\"; rename \"d\", \"$ENV{ROOT}/data\"' -> moved or deleted",
                 "ls ~/logs; touch ~/logs/new -> the listing of",
                 "cat </dev/tcp/127.0.0.1/0 -> the network",
                 "python3 -c 'import socket; socket.socket(type=socket.SOCK_DGRAM)' -> datagram",
@@ -236,7 +249,7 @@ class CommandObserverTest {
         DependencyRecord record = scripts.traceScript(script).dependencies().createRecord();
 
         assertThat(scripts.traceScript(script).dependencies().createRecord()).isEqualTo(record);
-        assertThat(new DependencyDigester(scripts.variables).findDifference(record)).isEmpty();
+        assertThat(new DependencyDigester("", scripts.variables).findDifference(record)).isEmpty();
     }
 
     @Test

@@ -54,7 +54,7 @@ final class TracedScripts {
         Path workingDirectory = Files.createTempDirectory(directory, "work");
         CommandObserver observer =
                 new CommandObserver(
-                        new DependencyDigester(variables),
+                        new DependencyDigester("", variables),
                         List.of(workingDirectory),
                         /* hasSandbox= */ false);
         Result result =
@@ -66,7 +66,7 @@ final class TracedScripts {
     /** Returns "" if a new worker would reuse the result. */
     String findDifference(Trace trace) {
         assertThat(trace.dependencies.getUnprovenReason()).isEmpty();
-        return new DependencyDigester(variables)
+        return new DependencyDigester("", variables)
                 .findDifference(trace.dependencies.createRecord())
                 .orElse("");
     }

@@ -36,13 +36,14 @@ public final class DependencyStore {
     private final JobDefinition job;
     private final Map<DependencyRecordId, CompletableFuture<Boolean>> uploadsById =
             new ConcurrentHashMap<>();
-    private final DependencyDigester taskDigester = new DependencyDigester();
+    private final DependencyDigester taskDigester;
     private volatile boolean isEnded;
 
     DependencyStore(WorkerLoop loop, StoreClient store, JobDefinition job) {
         this.loop = loop;
         this.store = store;
         this.job = job;
+        taskDigester = new DependencyDigester(job.getJarSha256());
     }
 
     public DependencyDigester getDigester() {
@@ -94,7 +95,7 @@ public final class DependencyStore {
 
     /** Reads the records and all files that they name. */
     DependencyChanges checkStages(DependencyCheck check) {
-        DependencyDigester digester = new DependencyDigester();
+        DependencyDigester digester = new DependencyDigester(job.getJarSha256());
         DependencyChanges.Builder changes = DependencyChanges.newBuilder().setJobId(job.getJobId());
         check.getSummariesByStageIndexMap()
                 .forEach(
