@@ -14,8 +14,6 @@ import java.util.List;
 final class BamDecoder {
     private static final int QUALITY_OFFSET = 33;
     private static final int MAX_QUALITY = 93;
-    private static final int UNMAPPED_FLAG = 4;
-    private static final String CIGAR_OPERATIONS = "MIDNSHP=X";
     private static final byte[] BASES = "=ACMGRSVTWYHKDBN".getBytes(US_ASCII);
 
     private final List<String> contigs;
@@ -49,7 +47,7 @@ final class BamDecoder {
         byte[] bases = decodeBases(bytes, baseCount);
         byte[] qualities = decodeQualities(bytes, baseCount);
         String tags = decodeTags(bytes, baseCount);
-        if ((flags & UNMAPPED_FLAG) == 0
+        if ((flags & SamFlags.UNMAPPED) == 0
                 && baseCount > 0
                 && operationCount > 0
                 && Cigars.countReadBases(cigar) != baseCount) {
@@ -64,9 +62,7 @@ final class BamDecoder {
                 position + 1,
                 mappingQuality,
                 cigar,
-                contigIndex >= 0 && mateContigIndex == contigIndex
-                        ? "="
-                        : getContig(mateContigIndex),
+                getMateContig(contigIndex, mateContigIndex),
                 matePosition + 1,
                 templateLength,
                 bases,
@@ -74,7 +70,13 @@ final class BamDecoder {
                 tags);
     }
 
-    private String getContig(int contigIndex) {
+    String getMateContig(int contigIndex, int mateContigIndex) {
+        return contigIndex >= 0 && mateContigIndex == contigIndex
+                ? "="
+                : getContig(mateContigIndex);
+    }
+
+    String getContig(int contigIndex) {
         return contigIndex < 0 ? "*" : contigs.get(contigIndex);
     }
 
@@ -82,14 +84,19 @@ final class BamDecoder {
         StringBuilder operations = new StringBuilder();
         for (int index = 0; index < operationCount; index++) {
             int operation = bytes.getInt();
-            operations.append(operation >>> 4).append(CIGAR_OPERATIONS.charAt(operation & 0xF));
+            operations.append(operation >>> 4).append(BamFields.OPERATIONS.charAt(operation & 0xF));
         }
         return operationCount == 0 ? "*" : operations.toString();
     }
 
     private static byte[] decodeBases(ByteBuffer bytes, int baseCount) {
-        byte[] packed = bytes.array();
-        int offset = bytes.arrayOffset() + bytes.position();
+        byte[] bases =
+                unpackBases(bytes.array(), bytes.arrayOffset() + bytes.position(), baseCount);
+        bytes.position(bytes.position() + (baseCount + 1) / 2);
+        return baseCount == 0 ? new byte[] {'*'} : bases;
+    }
+
+    static byte[] unpackBases(byte[] packed, int offset, int baseCount) {
         byte[] bases = new byte[baseCount];
         for (int index = 0; index < baseCount / 2; index++) {
             bases[2 * index] = BASES[(packed[offset + index] >> 4) & 0xF];
@@ -98,13 +105,18 @@ final class BamDecoder {
         if (baseCount % 2 == 1) {
             bases[baseCount - 1] = BASES[(packed[offset + baseCount / 2] >> 4) & 0xF];
         }
-        bytes.position(bytes.position() + (baseCount + 1) / 2);
-        return baseCount == 0 ? new byte[] {'*'} : bases;
+        return bases;
     }
 
     private byte[] decodeQualities(ByteBuffer bytes, int baseCount) {
         byte[] qualities = new byte[baseCount];
         bytes.get(qualities);
+        return convertQualities(qualities);
+    }
+
+    /** Converts Phred scores to the text of the column, in place if possible. */
+    static byte[] convertQualities(byte[] qualities) {
+        int baseCount = qualities.length;
         if (baseCount == 0 || qualities[0] == (byte) 0xFF) {
             return new byte[] {'*'};
         }
@@ -116,6 +128,12 @@ final class BamDecoder {
             qualities[index] = (byte) (qualities[index] + QUALITY_OFFSET);
         }
         return baseCount == 1 && qualities[0] == '*' ? new byte[] {'*', '*'} : qualities;
+    }
+
+    /** Returns the constructor's {@code tags} for tags that have no CIGAR. */
+    String decodeTags(ByteBuffer bytes) {
+        cigar = "";
+        return decodeTags(bytes, 0);
     }
 
     /** Also replaces a placeholder {@link #cigar}: over 65,535 operations are stored in tag CG. */
@@ -181,7 +199,7 @@ final class BamDecoder {
         }
     }
 
-    private static long readInteger(ByteBuffer bytes, char type) {
+    static long readInteger(ByteBuffer bytes, char type) {
         return switch (type) {
             case 'c' -> bytes.get();
             case 'C' -> Byte.toUnsignedInt(bytes.get());

@@ -1,6 +1,5 @@
 package io.spotline.genomics;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.api.ByteArrays;
@@ -13,26 +12,23 @@ import java.util.List;
 /** Converts SAM values to the bytes that htslib gives them, and indexes the records. */
 @SuppressWarnings("ByteBufferBackingArray") // BinaryBuffer's buffer is backed by an array.
 final class BamEncoder implements FileEncoder<SamRecord> {
-    private static final int UNMAPPED_FLAG = 0x4;
-    private static final int REVERSE_FLAG = 0x10;
-    private static final int FIXED_BYTES = 36;
     private static final int MAX_NAME_LENGTH = 254;
     private static final int MAX_OPERATION_COUNT = 0xFFFF;
     private static final int MAX_OPERATION_LENGTH = (1 << 28) - 1;
-    private static final String OPERATIONS = "MIDNSHP=X";
-    // One bit for each of the operations above.
-    private static final int READ_OPERATIONS = 0b1_1001_0011;
-    private static final int REFERENCE_OPERATIONS = 0b1_1000_1101;
+    private static final String BASES = "=ACMGRSVTWYHKDBN";
     private static final byte[] CODES_BY_BASE = createBaseCodes();
 
     private final SamHeader header;
+    private final String formatName;
 
     private final BinaryBuffer buffer = new BinaryBuffer();
     private final BamTagEncoder tags;
     private int[] operations = new int[16];
     private int operationCount;
 
-    BamEncoder(SamHeader header) {
+    /** {@code formatName} is for errors. */
+    BamEncoder(SamHeader header, String formatName) {
+        this.formatName = formatName;
         this.header = header;
         tags = new BamTagEncoder(buffer, header.getReadGroupIds());
     }
@@ -43,8 +39,8 @@ final class BamEncoder implements FileEncoder<SamRecord> {
             appendRecord(record);
         } catch (MalformedRecordException exception) {
             throw new MalformedRecordException(
-                    "cannot write read \"%.80s\" to BAM: %s"
-                            .formatted(record.readName(), exception.getMessage()));
+                    "cannot write read \"%.80s\" to %s: %s"
+                            .formatted(record.readName(), formatName, exception.getMessage()));
         }
         return buffer.copyBytes();
     }
@@ -55,7 +51,7 @@ final class BamEncoder implements FileEncoder<SamRecord> {
         long contigRank = getContigIndex(record.contig()) & Integer.MAX_VALUE;
         return (contigRank << 32)
                 | ((long) record.position() << 1)
-                | ((record.flags() & REVERSE_FLAG) == 0 ? 0 : 1);
+                | ((record.flags() & SamFlags.REVERSE) == 0 ? 0 : 1);
     }
 
     @Override
@@ -63,18 +59,14 @@ final class BamEncoder implements FileEncoder<SamRecord> {
         return new IndexingWriter(output) {
             @Override
             void indexRecord(RegionIndex index, byte[] record, long recordOffset, long nextOffset) {
-                ByteBuffer fields = ByteBuffer.wrap(record).order(LITTLE_ENDIAN);
-                int start = fields.getInt(8);
-                boolean isMapped = (fields.getShort(18) & UNMAPPED_FLAG) == 0;
-                int cigarOffset = FIXED_BYTES + Byte.toUnsignedInt(record[12]);
-                long end = start;
-                for (int count = isMapped ? Short.toUnsignedInt(fields.getShort(16)) : 0;
-                        count > 0;
-                        count--) {
-                    end += measureOperation(fields.getInt(cigarOffset), REFERENCE_OPERATIONS);
-                    cigarOffset += Integer.BYTES;
-                }
-                index.addRecord(fields.getInt(4), start, end, isMapped, recordOffset, nextOffset);
+                BamFields fields = new BamFields(record);
+                index.addRecord(
+                        fields.getContigIndex(),
+                        fields.getStart(),
+                        fields.computeEnd(),
+                        fields.isMapped(),
+                        recordOffset,
+                        nextOffset);
             }
         };
     }
@@ -108,21 +100,21 @@ final class BamEncoder implements FileEncoder<SamRecord> {
         }
         int baseCount = record.countBases();
         parseCigar(record.cigar());
-        boolean isMapped = (record.flags() & UNMAPPED_FLAG) == 0;
+        boolean isMapped = (record.flags() & SamFlags.UNMAPPED) == 0;
         if (isMapped
                 && baseCount > 0
                 && operationCount > 0
-                && measureCigar(READ_OPERATIONS) != baseCount) {
+                && measureCigar(BamFields.READ_OPERATIONS) != baseCount) {
             throw new MalformedRecordException(
                     "cigar=%.80s is not for %d bases".formatted(record.cigar(), baseCount));
         }
-        long referenceLength = measureCigar(REFERENCE_OPERATIONS);
+        long referenceLength = measureCigar(BamFields.REFERENCE_OPERATIONS);
         int start = checkRange("position", record.position(), Integer.MAX_VALUE) - 1;
         int contigIndex = getContigIndex(record.contig());
         boolean hasLongCigar = operationCount > MAX_OPERATION_COUNT;
 
         buffer.clearBuffer();
-        buffer.reserveBytes(FIXED_BYTES)
+        buffer.reserveBytes(BamFields.FIXED_BYTES)
                 .putInt(0)
                 .putInt(contigIndex)
                 .putInt(start)
@@ -190,7 +182,7 @@ final class BamEncoder implements FileEncoder<SamRecord> {
     }
 
     private static int packOperation(long length, char operation) {
-        int code = OPERATIONS.indexOf(operation);
+        int code = BamFields.OPERATIONS.indexOf(operation);
         if (code < 0 || length > MAX_OPERATION_LENGTH) {
             throw new MalformedRecordException(
                     "BAM cannot hold the CIGAR operation " + length + operation);
@@ -201,13 +193,9 @@ final class BamEncoder implements FileEncoder<SamRecord> {
     private long measureCigar(int operationMask) {
         long length = 0;
         for (int index = 0; index < operationCount; index++) {
-            length += measureOperation(operations[index], operationMask);
+            length += BamFields.measureOperation(operations[index], operationMask);
         }
         return length;
-    }
-
-    private static int measureOperation(int operation, int operationMask) {
-        return ((operationMask >> (operation & 0xF)) & 1) * (operation >>> 4);
     }
 
     private void appendOperations() {
@@ -260,14 +248,21 @@ final class BamEncoder implements FileEncoder<SamRecord> {
         return value;
     }
 
+    /** Replaces each base with the one that BAM would store, and returns {@code bases}. */
+    static byte[] normalizeBases(byte[] bases) {
+        for (int index = 0; index < bases.length; index++) {
+            bases[index] = (byte) BASES.charAt(CODES_BY_BASE[bases[index] & 0xFF]);
+        }
+        return bases;
+    }
+
     /** As in htslib, case is dropped, and an unknown character other than U becomes N. */
     private static byte[] createBaseCodes() {
-        String bases = "=ACMGRSVTWYHKDBN";
         byte[] codes = new byte[256];
-        Arrays.fill(codes, (byte) bases.indexOf('N'));
-        for (byte code = 0; code < bases.length(); code++) {
-            codes[bases.charAt(code)] = code;
-            codes[Character.toLowerCase(bases.charAt(code))] = code;
+        Arrays.fill(codes, (byte) BASES.indexOf('N'));
+        for (byte code = 0; code < BASES.length(); code++) {
+            codes[BASES.charAt(code)] = code;
+            codes[Character.toLowerCase(BASES.charAt(code))] = code;
         }
         codes['U'] = codes['T'];
         codes['u'] = codes['T'];

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** The alignments of a BAM file. No index is needed. */
 public final class BamFormat implements HeaderFormat<SamRecord> {
-    private static final HeaderReader<BamScanner.Header> HEADER_READER =
+    static final HeaderReader<BamScanner.Header> HEADER_READER =
             file -> scanHeader(file, OutputStream.nullOutputStream());
 
     private final boolean isSplittable;
@@ -40,6 +40,14 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
     /** Returns a format that accepts files in which a contig has different lengths. */
     public BamFormat allowDifferentHeaders() {
         return new BamFormat(isSplittable, false);
+    }
+
+    /**
+     * Returns a format for the records that overlap {@code regions}, each once and in file order.
+     * It pins each file's BAI or CSI index, and reads little else.
+     */
+    public InputFormat<SamRecord> selectRegions(Regions regions) {
+        return new RegionFormat<>(this, new BamRegionSource(this), regions, comparesHeaders);
     }
 
     /** Returns a format that also emits each file's header, before its records. */
@@ -109,19 +117,7 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
 
     @Override
     public void readRecords(FileSplit split, Emitter<SamRecord> output) throws IOException {
-        BamScanner.Header header = HEADER_READER.readHeader(split.getWholeFile());
-        if (comparesHeaders) {
-            ReferenceSequences.compareLaterFiles(
-                    split, file -> HEADER_READER.readHeader(file).references(), "BamFormat");
-        }
-        Optional<FileSplit> firstFile = split.findFirstFile();
-        if (comparesHeaders && split.isFirst() && firstFile.isPresent()) {
-            header.references()
-                    .checkSameAssembly(
-                            HEADER_READER.readFirstHeader(firstFile.get()).references(),
-                            firstFile.get(),
-                            "BamFormat");
-        }
+        BamScanner.Header header = readComparedHeader(split);
         try (SplitInputStream content = split.openContent()) {
             BamScanner scanner = new BamScanner(content, header.contigs());
             if (split.isFirst()) {
@@ -134,6 +130,18 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
                 output.emit(record);
             }
         }
+    }
+
+    BamScanner.Header readComparedHeader(FileSplit split) throws IOException {
+        BamScanner.Header header = HEADER_READER.readHeader(split.getWholeFile());
+        if (comparesHeaders && split.isFirst()) {
+            header.references()
+                    .compareWithGlob(
+                            split,
+                            file -> HEADER_READER.readHeader(file).references(),
+                            "BamFormat");
+        }
+        return header;
     }
 
     private static BamScanner.Header scanHeader(FileSplit file, OutputStream text)

@@ -1,6 +1,7 @@
 package io.spotline.genomics;
 
 import io.spotline.api.FileEncoder;
+import io.spotline.api.PinnedObject;
 import java.util.List;
 import java.util.function.Function;
 
@@ -43,7 +44,7 @@ public final class BamOutput extends IndexedOutput<SamRecord, SamHeader> {
     }
 
     @Override
-    FileEncoder<SamRecord> createHeaderEncoder(SamHeader header) {
-        return new BamEncoder(header);
+    FileEncoder<SamRecord> createHeaderEncoder(SamHeader header, PinnedObject.Reader files) {
+        return new BamEncoder(header, "BAM");
     }
 }

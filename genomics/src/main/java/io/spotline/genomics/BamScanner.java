@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ByteBufferBackingArray") // The buffer comes from ByteBuffer.allocate.
 final class BamScanner {
     private static final int MAGIC = 0x014D4142;
-    private static final int FIXED_BYTES = 36;
+    private static final int CRAM_MAGIC = 0x4D415243;
+    private static final int FIXED_BYTES = BamFields.FIXED_BYTES;
     private static final int MAX_PREFIX_BYTES = FIXED_BYTES + 255;
     private static final int MAX_RECORD_BYTES = LineReader.MAX_LINE_BYTES;
     private static final int CHUNK_BYTES = 64 << 10;
@@ -46,8 +47,12 @@ final class BamScanner {
 
     /** Passes the header's text to {@code text}. */
     Header readHeader(OutputStream text) throws IOException {
-        if (readBytes(Integer.BYTES).getInt() != MAGIC) {
-            throw createException("not a BAM file");
+        int magic = readBytes(Integer.BYTES).getInt();
+        if (magic != MAGIC) {
+            throw createException(
+                    magic == CRAM_MAGIC
+                            ? "not a BAM file, but CRAM; use CramFormat"
+                            : "not a BAM file");
         }
         for (int textBytes = readLength(); textBytes > 0; textBytes -= CHUNK_BYTES) {
             ByteBuffer chunk = readBytes(Math.min(textBytes, CHUNK_BYTES));

@@ -169,6 +169,17 @@ final class BamTagEncoder {
             throw new IllegalArgumentException(
                     "has the value " + value + ", which does not fit type " + type);
         }
+        putInteger(buffer, type, value);
+    }
+
+    /** Appends the type and the value of a tag. */
+    static void appendSmallestInteger(BinaryBuffer buffer, long value) {
+        char type = chooseIntegerType(value);
+        buffer.putByte(type);
+        putInteger(buffer, type, value);
+    }
+
+    private static void putInteger(BinaryBuffer buffer, char type, long value) {
         switch (countBits(type)) {
             case Byte.SIZE -> buffer.putByte((int) value);
             case Short.SIZE -> buffer.putShort((int) value);

@@ -56,7 +56,7 @@ public final class BedFormat extends TabularFormat<BedRecord> {
                 && COORDINATE.matcher(fields.decodeString(2)).matches();
     }
 
-    private static boolean isHeaderLine(LineReader lines) {
+    static boolean isHeaderLine(LineReader lines) {
         return lines.startsWith('#')
                 || ((lines.startsWith('t') || lines.startsWith('b'))
                         && DIRECTIVE.matcher(lines.decodeLine()).lookingAt());

@@ -17,6 +17,11 @@ final class BinaryBuffer {
         buffer.clear();
     }
 
+    /** Returns the bytes without a copy; they are valid until the next change. */
+    ByteBuffer viewBytes() {
+        return buffer.slice(0, buffer.position()).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
     byte[] copyBytes() {
         return Arrays.copyOf(buffer.array(), buffer.position());
     }

@@ -140,10 +140,7 @@ final class ContigIndex {
         }
         chunksByBin.forEach(
                 (bin, chunks) -> {
-                    int level = 0;
-                    while (bin >= getFirstBin(level + 1)) {
-                        level++;
-                    }
+                    int level = getLevel(bin);
                     int indexInLevel = bin - getFirstBin(level);
                     output.putInt(getFirstBin(level - (WIDE_DEPTH - depth)) + indexInLevel);
                     if (isCsi) {
@@ -172,7 +169,15 @@ final class ContigIndex {
         }
     }
 
-    private static int getFirstBin(int level) {
+    static int getLevel(int bin) {
+        int level = 0;
+        while (bin >= getFirstBin(level + 1)) {
+            level++;
+        }
+        return level;
+    }
+
+    static int getFirstBin(int level) {
         return ((1 << (3 * level)) - 1) / 7;
     }
 

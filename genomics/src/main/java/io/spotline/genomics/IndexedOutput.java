@@ -4,12 +4,13 @@ import io.spotline.api.FileEncoder;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.OutputFormat;
 import io.spotline.api.OutputOptions;
+import io.spotline.api.PinnedObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A sorted BGZF format for records of type {@code T}, with headers of type {@code H}. */
+/** A sorted and indexed format for records of type {@code T}, with headers of type {@code H}. */
 abstract class IndexedOutput<T, H> implements OutputFormat<T> {
     final @Nullable Function<String, H> getHeader;
 
@@ -21,10 +22,10 @@ abstract class IndexedOutput<T, H> implements OutputFormat<T> {
 
     abstract H mergeHeaders(List<H> headers);
 
-    abstract FileEncoder<T> createHeaderEncoder(H header);
+    abstract FileEncoder<T> createHeaderEncoder(H header, PinnedObject.Reader files);
 
     @Override
-    public final OutputOptions.Compression getCompression() {
+    public OutputOptions.Compression getCompression() {
         return OutputOptions.Compression.BGZF;
     }
 
@@ -35,6 +36,20 @@ abstract class IndexedOutput<T, H> implements OutputFormat<T> {
 
     @Override
     public final FileEncoder<T> createEncoder(String key, List<String> headers) {
+        return createEncoder(
+                key,
+                headers,
+                (file, _, _) -> {
+                    throw new UnsupportedOperationException(
+                            "reading "
+                                    + file.uri()
+                                    + " needs the createEncoder method with a reader");
+                });
+    }
+
+    @Override
+    public final FileEncoder<T> createEncoder(
+            String key, List<String> headers, PinnedObject.Reader files) {
         List<H> allHeaders = new ArrayList<>();
         if (getHeader != null) {
             allHeaders.add(getHeader.apply(key));
@@ -46,6 +61,6 @@ abstract class IndexedOutput<T, H> implements OutputFormat<T> {
                             .formatted(key, getClass().getSimpleName()));
         }
         return createHeaderEncoder(
-                allHeaders.size() == 1 ? allHeaders.getFirst() : mergeHeaders(allHeaders));
+                allHeaders.size() == 1 ? allHeaders.getFirst() : mergeHeaders(allHeaders), files);
     }
 }

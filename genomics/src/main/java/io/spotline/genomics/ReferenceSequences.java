@@ -64,6 +64,17 @@ final class ReferenceSequences {
         return lengthsByContig.getOrDefault(contig, 0L);
     }
 
+    /** Compares this header of {@code split}'s file with those of the glob's other files. */
+    void compareWithGlob(
+            FileSplit split, HeaderReader<ReferenceSequences> reader, String formatName)
+            throws IOException {
+        compareLaterFiles(split, reader, formatName);
+        Optional<FileSplit> firstFile = split.findFirstFile();
+        if (firstFile.isPresent()) {
+            checkSameAssembly(reader.readFirstHeader(firstFile.get()), firstFile.get(), formatName);
+        }
+    }
+
     /**
      * Compares the headers of the files after {@code split}'s, which can disagree on a contig that
      * the first file lacks.

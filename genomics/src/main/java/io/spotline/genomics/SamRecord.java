@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * One alignment, with the values of its SAM line: positions are one-based, and {@code *}, {@code =}
  * and 0 keep their meanings.
  *
- * @param qualities {@code **} for a BAM record of one base with quality 9, whose character would
- *     mean that it has none
+ * @param qualities {@code **} for a BAM or CRAM record of one base with quality 9, whose character
+ *     would mean that it has none
  * @param tags the optional columns, tab-separated; empty without any. A record of a BAM file also
  *     retains the binary types of its integer tags, for {@link BamOutput} alone.
  */
@@ -109,6 +109,13 @@ public record SamRecord(
      */
     public int computeEndPosition() {
         return Math.toIntExact(position + Math.max(0, Cigars.countBases(cigar, "MDN=X") - 1));
+    }
+
+    /** An unmapped read covers only its position. */
+    boolean overlapsRegions(Regions regions) {
+        long start = Math.max(0, position - 1);
+        long length = (flags & SamFlags.UNMAPPED) == 0 ? Cigars.countBases(cigar, "MDN=X") : 0;
+        return regions.overlapsInterval(contig, start, start + Math.max(1, length));
     }
 
     /** Returns the SAM line, without a line feed. */

@@ -42,7 +42,7 @@ abstract class TabularFormat<T> implements InputFormat<T> {
     }
 
     @Override
-    public final boolean isSplittable() {
+    public boolean isSplittable() {
         return true;
     }
 

@@ -35,6 +35,14 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
         return new VcfFormat(false);
     }
 
+    /**
+     * Returns a format for the records that overlap {@code regions}, each once and in file order.
+     * It pins each file's TBI or CSI index, and reads little else.
+     */
+    public InputFormat<VcfRecord> selectRegions(Regions regions) {
+        return new RegionFormat<>(this, new VcfRegionSource(this), regions, comparesHeaders);
+    }
+
     /** Returns a format that also emits each file's header, before its records. */
     public InputFormat<VcfItem> includeHeader() {
         return new ItemFormat<>(
@@ -68,6 +76,16 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
     private void readRecords(
             FileSplit split, Consumer<LineReader> visitHeaderLine, Emitter<VcfRecord> output)
             throws IOException {
+        readRecords(split, split, visitHeaderLine, output);
+    }
+
+    /** Reads the lines of {@code content}, which are some or all of those of {@code split}. */
+    void readRecords(
+            FileSplit split,
+            FileSplit content,
+            Consumer<LineReader> visitHeaderLine,
+            Emitter<VcfRecord> output)
+            throws IOException {
         VcfColumns header = HEADER_READER.readHeader(split.getWholeFile());
         if (comparesHeaders) {
             HeaderDefinitions.reportLaterFiles(
@@ -86,7 +104,7 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
                         lines -> !VcfColumns.parseColumns(lines).isEmpty(),
                         VcfFormat::findDefinition);
         readRecords(
-                split,
+                content,
                 // Without samples, FORMAT describes nothing, and tools differ in writing it.
                 columnCount == VcfColumns.FIRST_SAMPLE_INDEX
                         ? VcfColumns.FIXED_COLUMN_COUNT

@@ -1,6 +1,7 @@
 package io.spotline.genomics;
 
 import io.spotline.api.FileEncoder;
+import io.spotline.api.PinnedObject;
 import java.util.List;
 import java.util.function.Function;
 
@@ -43,7 +44,7 @@ public final class VcfOutput extends IndexedOutput<VcfRecord, VcfHeader> {
     }
 
     @Override
-    FileEncoder<VcfRecord> createHeaderEncoder(VcfHeader header) {
+    FileEncoder<VcfRecord> createHeaderEncoder(VcfHeader header, PinnedObject.Reader files) {
         return new VcfEncoder(header);
     }
 }

@@ -96,7 +96,8 @@ final class TestCluster implements AutoCloseable {
         Map<String, String> arguments = new HashMap<>(jobArguments);
         arguments.put("control", controlDirectory.toString());
         JobOptions options = JobOptions.newBuilder().setPolicy(policy).build();
-        return JobSubmission.planJob(jobsJar, jobClass.getName(), arguments, outputUri, options)
+        return JobSubmission.planJob(
+                        jobsJar, jobClass.getName(), arguments, outputUri, options, store)
                 .submitJob(client)
                 .getJobId();
     }
