@@ -20,6 +20,7 @@ import io.spotline.system.jobs.SleepingJob;
 import io.spotline.testsupport.Conditions;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -112,6 +113,24 @@ class ClusterLifecycleIT {
                                 .errors())
                 .contains("has --port=" + port);
         launcher.checkCommand("cluster", "up", "--workers=0", "--port=" + port);
+    }
+
+    @Test
+    void givesWorkersConsecutivePorts() throws Exception {
+        int port = reservePorts();
+
+        launcher.checkCommand(
+                "cluster",
+                "up",
+                "--coordinator-count=1",
+                "--workers=2",
+                "--worker-option=--port=" + port);
+
+        for (int workerPort : new int[] {port, port + 1}) {
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), workerPort)) {
+                assertThat(socket.isConnected()).isTrue();
+            }
+        }
     }
 
     @Test

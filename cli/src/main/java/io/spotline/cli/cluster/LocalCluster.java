@@ -228,11 +228,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void startWorker(int slot) throws IOException {
-        startWorker(getWorkerName(slot), getPoolName(slot));
+        startWorker(getWorkerName(slot), getPoolName(slot), slot);
     }
 
-    void startWorker(String name, String pool) throws IOException {
-        launcher.startWorker(name, pool, market.hasDriver());
+    void startWorker(String name, String pool, int slot) throws IOException {
+        launcher.startWorker(name, pool, slot, market.hasDriver());
     }
 
     SpotMarket getMarket() {

@@ -84,7 +84,7 @@ public final class LocalProvider implements MachineProvider {
                         && slot.pool().equals(order.getPool())
                         && isVacant(slot)
                         && !cluster.getMarket().isRevoked(slot.index())) {
-                    cluster.startWorker(slot.name(), slot.pool());
+                    cluster.startWorker(slot.name(), slot.pool(), slot.index());
                     result.addMachineIds(slot.name());
                 }
             }

@@ -49,7 +49,7 @@ final class ProcessLauncher {
     }
 
     /** A driver knows a worker by its {@code name}. */
-    void startWorker(String name, String pool, boolean hasDriver) throws IOException {
+    void startWorker(String name, String pool, int slot, boolean hasDriver) throws IOException {
         List<String> arguments =
                 new ArrayList<>(
                         List.of(
@@ -60,7 +60,11 @@ final class ProcessLauncher {
         if (hasDriver) {
             arguments.add("--machine-id=" + name);
         }
-        startProcess(name, arguments, descriptor.workerArguments(), descriptor.workerJvmOptions());
+        startProcess(
+                name,
+                arguments,
+                WorkerPorts.assignPort(descriptor.workerArguments(), slot),
+                descriptor.workerJvmOptions());
     }
 
     void startAutoscaler(Path clusterDirectory, int maxOnDemandCount) throws IOException {

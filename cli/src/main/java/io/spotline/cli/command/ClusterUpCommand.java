@@ -19,9 +19,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.Stack;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -143,8 +145,15 @@ final class ClusterUpCommand implements Callable<Integer> {
     private List<String> mergeOptions(List<String> savedOptions) {
         List<String> options = new ArrayList<>(savedOptions);
         removedOptionNames.forEach(name -> options.removeIf(saved -> saved.startsWith(name + "=")));
-        for (OptionSpec option :
-                Objects.requireNonNull(spec).commandLine().getParseResult().matchedOptionsSet()) {
+        CommandLine command = Objects.requireNonNull(spec).commandLine();
+        Set<OptionSpec> givenOptions =
+                new LinkedHashSet<>(command.getParseResult().matchedOptionsSet());
+        // picocli does not record an option that has its own consumer.
+        OptionSpec workerOption = command.getCommandSpec().findOption("--worker-option");
+        if (!workerOption.<List<String>>getValue().isEmpty()) {
+            givenOptions.add(workerOption);
+        }
+        for (OptionSpec option : givenOptions) {
             String prefix = option.longestName() + "=";
             options.removeIf(saved -> saved.startsWith(prefix));
             List<String> values =
@@ -153,6 +162,7 @@ final class ClusterUpCommand implements Callable<Integer> {
                         case "--autoscale" -> List.of(Boolean.toString(autoscales));
                         case "--store" ->
                                 List.of(StorageUris.resolveUri(option.getValue(), Path.of("")));
+                        case "--worker-option" -> option.<List<String>>getValue();
                         default -> option.originalStringValues();
                     };
             values.stream().map(prefix::concat).forEach(options::add);

@@ -2,6 +2,7 @@ package io.spotline.cli.option;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.spotline.cli.cluster.ClusterConfig;
+import io.spotline.cli.cluster.WorkerPorts;
 import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
@@ -39,6 +40,7 @@ public final class WorkerOptions {
     @Option(
             names = "--worker-option",
             paramLabel = "OPTION",
+            parameterConsumer = ForwardedOptionConsumer.class,
             description = "An option of 'spotline worker', as in --worker-option=--disk-budget=9g.")
     private List<String> workerArguments = new ArrayList<>();
 
@@ -100,7 +102,8 @@ public final class WorkerOptions {
                     WorkerConfig.computeCommandMemoryBytes(Math.max(1, workerCount), jvmBytes);
             config.addWorkerArgument(COMMAND_MEMORY_OPTION + "=" + (commandBytes >> 20) + "m");
         }
-        workerArguments.forEach(config::addWorkerArgument);
+        // The launcher adds each worker's slot.
+        WorkerPorts.shiftPort(workerArguments, -firstSlot).forEach(config::addWorkerArgument);
         jvmOptions.forEach(config::addWorkerJvmOption);
         return config;
     }
