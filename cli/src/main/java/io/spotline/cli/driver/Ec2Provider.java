@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,10 @@ public final class Ec2Provider implements MachineProvider, AutoCloseable {
     private static final Duration PRICE_LIFETIME = Duration.ofMinutes(1);
     private static final Duration MAX_LISTING_DELAY = Duration.ofMinutes(5);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+    private static final Pattern LAUNCH_ERROR =
+            Pattern.compile(
+                    "Client\\.(VolumeLimitExceeded|InternalError|InvalidSnapshot|InvalidKMSKey)"
+                            + "|Server\\.(InsufficientInstanceCapacity|InternalError)");
     private static final Logger LOGGER = LoggerFactory.getLogger(Ec2Provider.class);
 
     private record Launch(String orderId, Instant time) {}
@@ -208,6 +213,7 @@ public final class Ec2Provider implements MachineProvider, AutoCloseable {
                             .setMachineId(instance.instanceId())
                             .setPool(findTag(instance, POOL_TAG))
                             .setTerminated(isTerminated)
+                            .setLaunchError(isTerminated ? findLaunchError(instance) : "")
                             .build());
             unlistedLaunchesByMachineId.remove(instance.instanceId());
             if (!isTerminated) {
@@ -223,6 +229,12 @@ public final class Ec2Provider implements MachineProvider, AutoCloseable {
     @Override
     public int getMaxMachineCount() {
         return settings.maxMachineCount();
+    }
+
+    /** EC2 accepts some launches that it cannot perform, and terminates their machines. */
+    private static String findLaunchError(Instance instance) {
+        String reason = instance.stateReason() == null ? null : instance.stateReason().message();
+        return reason != null && LAUNCH_ERROR.matcher(reason).lookingAt() ? reason : "";
     }
 
     private static String findTag(Instance instance, String key) {

@@ -43,8 +43,13 @@ final class MachineLedger {
         }
     }
 
-    /** Whether the machine launched at {@code launchSeconds} provided a worker before it ended. */
-    record StartOutcome(String pool, double launchSeconds, boolean isSuccessful) {}
+    /**
+     * Whether the machine launched at {@code launchSeconds} provided a worker before it ended.
+     *
+     * @param launchError empty unless the provider has refused the machine after its launch
+     */
+    record StartOutcome(
+            String pool, double launchSeconds, boolean isSuccessful, String launchError) {}
 
     private static final class Entry {
         final String pool;
@@ -140,7 +145,7 @@ final class MachineLedger {
         Set<String> listedIds = new HashSet<>();
         for (Machine machine : machines) {
             if (machine.getTerminated()) {
-                removeMachine(machine.getMachineId());
+                removeMachine(machine.getMachineId(), machine.getLaunchError());
             } else {
                 entriesById.computeIfAbsent(
                         machine.getMachineId(), _ -> new Entry(machine.getPool(), nowSeconds));
@@ -152,7 +157,7 @@ final class MachineLedger {
                         (id, entry) -> {
                             if (!listedIds.contains(id)
                                     && nowSeconds - entry.firstSeenSeconds > startupSeconds) {
-                                removeMachine(id);
+                                removeMachine(id, "");
                             }
                         });
         unlistedIds.removeIf(id -> listedIds.contains(id) || !entriesById.containsKey(id));
@@ -167,10 +172,11 @@ final class MachineLedger {
                         });
     }
 
-    private void removeMachine(String machineId) {
+    private void removeMachine(String machineId, String launchError) {
         Entry entry = entriesById.remove(machineId);
         if (entry != null && entry.hasKnownLaunch && !entry.hasStarted) {
-            startOutcomes.add(new StartOutcome(entry.pool, entry.firstSeenSeconds, false));
+            startOutcomes.add(
+                    new StartOutcome(entry.pool, entry.firstSeenSeconds, false, launchError));
         }
     }
 
@@ -188,7 +194,8 @@ final class MachineLedger {
             if (entry != null) {
                 if (!entry.hasStarted && (!worker.isDraining || worker.isRetiring)) {
                     entry.hasStarted = true;
-                    startOutcomes.add(new StartOutcome(entry.pool, entry.firstSeenSeconds, true));
+                    startOutcomes.add(
+                            new StartOutcome(entry.pool, entry.firstSeenSeconds, true, ""));
                 }
                 entry.hasRegistered = true;
                 entry.hasWorker = true;

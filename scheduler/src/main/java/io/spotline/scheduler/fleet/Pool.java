@@ -81,6 +81,9 @@ final class Pool {
     void recordStart(MachineLedger.StartOutcome outcome, double nowSeconds) {
         if (outcome.isSuccessful()) {
             failedStartCount = 0;
+        } else if (!outcome.launchError().isEmpty()) {
+            // It costs nothing, and a revocation can free the quota at any time.
+            recordLaunch(outcome.launchError(), nowSeconds);
         } else if (outcome.launchSeconds() > failedStartSeconds) {
             failedStartCount++;
             failedStartSeconds = nowSeconds;

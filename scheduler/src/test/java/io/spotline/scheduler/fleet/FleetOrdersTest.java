@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A controller whose limit is 6 spot and 6 on-demand machines. */
 class FleetOrdersTest {
     private static final int MAX_COUNT = 6;
+    private static final int FAILURE_END_SECONDS = 3001;
 
     private final List<JobRun> jobs = new ArrayList<>();
     private final Fleet fleet = new Fleet();
@@ -230,9 +231,34 @@ class FleetOrdersTest {
     @Test
     void backsOffWhileMachinesEndAtBootAndRecoversAfterARegistration() {
         offerPool("a", 0.2);
+        int launchedCount = failAllLaunches("");
+        assertThat(launchedCount).isBetween(2 * MAX_COUNT + 1, 2 * MAX_COUNT + 8);
+        assertThat(controller.createStatus().getPools(0).getLaunchError())
+                .contains("ended before their workers were available");
+
+        addWorker("a");
+        assertThat(planLaunches(FAILURE_END_SECONDS))
+                .extracting(LaunchOrder::getMachineCount)
+                .containsExactly(MAX_COUNT - 1);
+    }
+
+    @Test
+    void namesQuotaThatEndsLaunchedMachinesAndRetriesWithoutBackoff() {
+        offerPool("a", 0.2);
+        failAllLaunches("Client.VolumeLimitExceeded: Volume limit exceeded");
+        List<LaunchOrder> orders = planLaunches(FAILURE_END_SECONDS);
+        assertThat(controller.createStatus().getPools(0).getLaunchError())
+                .contains("Client.VolumeLimitExceeded");
+
+        assertThat(orders.isEmpty() ? planLaunches(FAILURE_END_SECONDS + 13) : orders)
+                .extracting(LaunchOrder::getMachineCount)
+                .containsExactly(MAX_COUNT);
+    }
+
+    /** Terminates each machine before it has a worker, and returns their number. */
+    private int failAllLaunches(String launchError) {
         int launchedCount = 0;
-        int timeSeconds = 1;
-        for (; timeSeconds < 3000; timeSeconds += 5) {
+        for (int timeSeconds = 1; timeSeconds < FAILURE_END_SECONDS; timeSeconds += 5) {
             List<LaunchOrder> orders = planLaunches(timeSeconds);
             report.clearResults().clearMachines();
             for (LaunchOrder order : orders) {
@@ -240,17 +266,13 @@ class FleetOrdersTest {
                 for (int index = 0; index < order.getMachineCount(); index++) {
                     String machineId = "failed-" + launchedCount++;
                     result.addMachineIds(machineId);
-                    report.addMachinesBuilder().setMachineId(machineId).setTerminated(true);
+                    report.addMachinesBuilder()
+                            .setMachineId(machineId)
+                            .setTerminated(true)
+                            .setLaunchError(launchError);
                 }
             }
         }
-        assertThat(launchedCount).isBetween(2 * MAX_COUNT + 1, 2 * MAX_COUNT + 8);
-        assertThat(controller.createStatus().getPools(0).getLaunchError())
-                .contains("ended before their workers were available");
-
-        addWorker("a");
-        assertThat(planLaunches(timeSeconds))
-                .extracting(LaunchOrder::getMachineCount)
-                .containsExactly(MAX_COUNT - 1);
+        return launchedCount;
     }
 }
