@@ -13,6 +13,17 @@ print_metadata() {
   curl --fail --silent --header "X-aws-ec2-metadata-token: $token" "$METADATA_URL/meta-data/$1"
 }
 
+# Uses the machine's first instance store volume, if it has one, instead of the EBS volume.
+mount_instance_store() {
+  local device
+  device=$(find /dev/disk/by-id -name 'nvme-Amazon_EC2_NVMe_Instance_Storage_*' -print -quit)
+  if [[ -n $device ]]; then
+    mkfs.xfs -K "$device"
+    mkdir "$1"
+    mount --options noatime "$device" "$1"
+  fi
+}
+
 dnf install --assumeyes java-25-amazon-corretto-devel
 useradd --system --create-home spotline
 mkdir /etc/spotline
@@ -24,6 +35,9 @@ cat >/etc/spotline/environment <<END
 SPOTLINE_COORDINATORS=10.42.0.11:7000,10.42.0.12:7000,10.42.0.13:7000
 SPOTLINE_CREDENTIALS=/etc/spotline/credentials
 AWS_REGION=$AWS_REGION
+# Workers reach S3 only through this region's endpoint, so a submission must not accept another.
+SPOTLINE_S3_OTHER_REGIONS=off
+SPOTLINE_S3_REQUESTER_PAYS=${SPOTLINE_S3_REQUESTER_PAYS:-}
 END
 
 if [[ $role == coordinator ]]; then
@@ -47,6 +61,7 @@ elif [[ $role == worker ]]; then
   cat >>/etc/spotline/environment <<END
 WORKER_OPTIONS="--host $address --port 7003 --machine-id $machine_id --pool $pool --zone $zone --cloud aws --drain-on-rebalance"
 END
+  mount_instance_store /var/lib/spotline-worker
   sed --in-place 's/^#SuccessAction=/SuccessAction=/' /etc/systemd/system/spotline-worker.service
   systemctl enable --now spotline-worker
 fi

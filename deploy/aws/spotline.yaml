@@ -10,10 +10,25 @@ Parameters:
     Type: String
     AllowedPattern: "[a-z0-9.-]{3,63}"
   InputBucket:
-    Description: Another existing bucket that jobs may read, or empty.
+    Description: Another existing bucket in this region that jobs may read, or empty.
     Type: String
     Default: ""
     AllowedPattern: "([a-z0-9.-]{3,63})?"
+  InputRequesterPays:
+    Description: Whether this account pays for the requests to InputBucket. Applies at creation.
+    Type: String
+    Default: "false"
+    AllowedValues: ["false", "true"]
+  InputKmsKey:
+    Description: The ARN of the KMS key that encrypts the objects of InputBucket, or empty.
+    Type: String
+    Default: ""
+    AllowedPattern: "(arn:[a-z-]+:kms:[a-z0-9-]+:[0-9]{12}:key/[a-z0-9-]+)?"
+  DataKmsKey:
+    Description: The ARN of a KMS key to encrypt the data bucket with, or empty for the keys of S3.
+    Type: String
+    Default: ""
+    AllowedPattern: "(arn:[a-z-]+:kms:[a-z0-9-]+:[0-9]{12}:key/[a-z0-9-]+)?"
   SpotTypes:
     Description: The spot pools. All are x86-64, with the same number of vCPUs.
     Type: String
@@ -39,6 +54,7 @@ Parameters:
     MinValue: 0
     MaxValue: 1000
   WorkerDiskGib:
+    Description: The EBS volume of each worker. A type with an instance store needs only 20.
     Type: Number
     Default: 200
     MinValue: 20
@@ -54,6 +70,8 @@ Parameters:
 
 Conditions:
   HasInputBucket: !Not [!Equals [!Ref InputBucket, ""]]
+  HasInputKmsKey: !Not [!Equals [!Ref InputKmsKey, ""]]
+  HasDataKmsKey: !Not [!Equals [!Ref DataKmsKey, ""]]
 
 Resources:
   Vpc:
@@ -164,6 +182,15 @@ Resources:
     DeletionPolicy: Retain
     UpdateReplacePolicy: Retain
     Properties:
+      BucketEncryption: !If
+        - HasDataKmsKey
+        - ServerSideEncryptionConfiguration:
+            # Without a bucket key, each request would count against the quota of KMS.
+            - BucketKeyEnabled: true
+              ServerSideEncryptionByDefault:
+                SSEAlgorithm: aws:kms
+                KMSMasterKeyID: !Ref DataKmsKey
+        - !Ref AWS::NoValue
       LifecycleConfiguration:
         Rules:
           - Status: Enabled
@@ -192,6 +219,24 @@ Resources:
             Resource:
               - !Sub arn:${AWS::Partition}:s3:::${ReleaseBucket}/spotline.tar.gz
               - !Sub arn:${AWS::Partition}:s3:::${ReleaseBucket}/credentials.tar.gz
+          - !If
+            - HasDataKmsKey
+            - Effect: Allow
+              Action: ["kms:Decrypt", "kms:GenerateDataKey"]
+              Resource: !Ref DataKmsKey
+              Condition:
+                StringEquals:
+                  kms:ViaService: !Sub s3.${AWS::Region}.amazonaws.com
+            - !Ref AWS::NoValue
+          - !If
+            - HasInputKmsKey
+            - Effect: Allow
+              Action: kms:Decrypt
+              Resource: !Ref InputKmsKey
+              Condition:
+                StringEquals:
+                  kms:ViaService: !Sub s3.${AWS::Region}.amazonaws.com
+            - !Ref AWS::NoValue
   # For the machines that run submitted code, which also may not call EC2.
   JobCodePolicy:
     Type: AWS::IAM::ManagedPolicy
@@ -344,6 +389,7 @@ Resources:
             set -euo pipefail
             trap poweroff ERR
             export AWS_REGION=${AWS::Region}
+            if ${InputRequesterPays}; then export SPOTLINE_S3_REQUESTER_PAYS=${InputBucket}; fi
             mkdir /opt/spotline
             aws s3 cp s3://${ReleaseBucket}/spotline.tar.gz - | tar -xz -C /opt/spotline --strip-components 1
             /opt/spotline/deploy/aws/install.sh worker ${ReleaseBucket}
@@ -376,6 +422,7 @@ Resources:
             #!/bin/bash
             set -euo pipefail
             export AWS_REGION=${AWS::Region}
+            if ${InputRequesterPays}; then export SPOTLINE_S3_REQUESTER_PAYS=${InputBucket}; fi
             mkdir /opt/spotline
             aws s3 cp s3://${ReleaseBucket}/spotline.tar.gz - | tar -xz -C /opt/spotline --strip-components 1
             export OPTIONS_PARAMETER=${Options}
@@ -426,6 +473,7 @@ Resources:
             #!/bin/bash
             set -euo pipefail
             export AWS_REGION=${AWS::Region}
+            if ${InputRequesterPays}; then export SPOTLINE_S3_REQUESTER_PAYS=${InputBucket}; fi
             mkdir /opt/spotline
             aws s3 cp s3://${ReleaseBucket}/spotline.tar.gz - | tar -xz -C /opt/spotline --strip-components 1
             /opt/spotline/deploy/aws/install.sh client ${ReleaseBucket}

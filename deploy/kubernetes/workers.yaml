@@ -13,8 +13,8 @@ spec:
     spec:
       serviceAccountName: spotline
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
-      # SIGTERM starts a drain of up to --notice.
-      terminationGracePeriodSeconds: 35
+      # SIGTERM starts a drain of up to --notice. GKE gives a pod 15 s of a spot node's 30 s.
+      terminationGracePeriodSeconds: 20
       containers:
         - name: worker
           image: spotline
@@ -23,7 +23,7 @@ spec:
             - --host=$(POD_IP)
             - --pool=a
             - --cores=8
-            - --notice=30s
+            - --notice=15s
             - --disk-budget=400g
             - --coordinators=$(SPOTLINE_COORDINATORS)
             - --credentials=/etc/spotline/credentials
