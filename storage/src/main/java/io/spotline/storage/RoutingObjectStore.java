@@ -37,6 +37,11 @@ abstract class RoutingObjectStore implements ObjectStore {
     }
 
     @Override
+    public void checkPutAccess(String uri) throws IOException {
+        selectStore(uri).checkPutAccess(uri);
+    }
+
+    @Override
     public void putFile(String uri, Path file) throws IOException {
         selectStore(uri).putFile(uri, file);
     }

@@ -134,13 +134,7 @@ class SequencingPipelineIT {
                         .addWorkerArgument("--memory=512m");
         try (var _ = MinioServer.startServer(directory, endpoint, accessKey, "genomes");
                 ObjectStore store =
-                        ObjectStores.createStore(
-                                new S3Config(
-                                        endpoint,
-                                        accessKey,
-                                        defaults.stallTimeout(),
-                                        defaults.retryTimeout(),
-                                        defaults.partBytes()))) {
+                        ObjectStores.createStore(defaults.withEndpoint(endpoint, accessKey))) {
             waitUntil(
                     "the input is uploaded",
                     () ->

@@ -5,6 +5,7 @@ import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.publication.OutputFinder;
 import io.spotline.coordinator.publication.OutputService;
+import io.spotline.coordinator.submission.AccessProbes;
 import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.submission.ResumptionPlanner;
@@ -113,6 +114,7 @@ public final class LeaderService {
                         context.planner().pinInputs(submission, state.getJarGeneration()),
                         state,
                         context.store());
+        AccessProbes.checkAccess(context.store(), pinned);
         // Another job can have published and ended while the inputs were listed.
         checkOutput(definition.getOutputUri());
         int groupEpoch = leader.getMember().getGroup().getGroupEpoch();

@@ -126,6 +126,11 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
+    public void checkPutAccess(String uri) throws IOException {
+        store.checkPutAccess(uri);
+    }
+
+    @Override
     public void putFile(String uri, Path file) throws IOException {
         updateChecked(uri, () -> store.putFile(uri, file));
     }

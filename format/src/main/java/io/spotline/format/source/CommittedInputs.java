@@ -3,6 +3,7 @@ package io.spotline.format.source;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.TsvColumns;
 import io.spotline.storage.directory.LocalInputs;
+import io.spotline.storage.input.ArchivedInputs;
 import io.spotline.storage.input.DeniedManifests;
 import io.spotline.storage.input.Globs;
 import io.spotline.storage.input.PlainDirectories;
@@ -55,6 +56,7 @@ public final class CommittedInputs {
         Set<String> outputUris = new HashSet<>();
         List<ObjectInfo> objects =
                 Globs.expandGlob(store, glob, localInputs, plainDirectories, outputUris::add);
+        ArchivedInputs.checkObjects(store, objects);
         return new CommittedInputs(
                         store, uri -> !StorageUris.isS3Uri(uri) || outputUris.contains(uri))
                 .convertObjects(objects);

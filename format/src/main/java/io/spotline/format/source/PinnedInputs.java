@@ -9,6 +9,7 @@ import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PinnedFile;
 import io.spotline.protocol.message.PinnedInput;
 import io.spotline.storage.directory.LocalInputs;
+import io.spotline.storage.input.ArchivedInputs;
 import io.spotline.storage.input.Globs;
 import io.spotline.storage.input.PlainDirectories;
 import io.spotline.storage.object.IndexFiles;
@@ -157,7 +158,8 @@ public final class PinnedInputs {
 
     public List<PinnedObject> pinFiles(String glob) {
         Loader loader =
-                (_, objects) -> {
+                (source, objects) -> {
+                    ArchivedInputs.checkObjects(source, objects);
                     ByteString content = PinnedObjects.encodeObjects(objects);
                     reserveBytes(glob, content.size(), "pin fewer files");
                     return List.of(

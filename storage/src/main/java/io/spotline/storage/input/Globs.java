@@ -123,7 +123,11 @@ public final class Globs {
                             : DirectoryObjectStore.runOperation(object.uri(), localInputs::pinFile);
             objects.add(
                     new ObjectInfo(
-                            pinned.uri(), pinned.length(), pinned.etag(), object.logicalUri()));
+                            pinned.uri(),
+                            pinned.length(),
+                            pinned.etag(),
+                            object.logicalUri(),
+                            object.storageClass()));
         }
         return List.copyOf(objects);
     }
@@ -561,7 +565,8 @@ public final class Globs {
         try {
             ObjectInfo object = output.pinFile(file);
             String objectUri = file.object().equals(file.path()) ? uri : object.uri();
-            return new ObjectInfo(objectUri, object.length(), object.etag(), uri);
+            return new ObjectInfo(
+                    objectUri, object.length(), object.etag(), uri, object.storageClass());
         } catch (IOException e) {
             errorsByUri.put(uri, e);
             return new ObjectInfo(uri, file.length(), "damaged");

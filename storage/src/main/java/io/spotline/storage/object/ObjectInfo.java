@@ -8,8 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logicalUri the URI that globs match and jobs see, which differs from {@code uri} only for
  *     a file of a committed S3 output
+ * @param storageClass that of S3, or empty if it is unknown or the standard one
  */
-public record ObjectInfo(String uri, long length, String etag, String logicalUri) {
+public record ObjectInfo(
+        String uri, long length, String etag, String logicalUri, String storageClass) {
+    public ObjectInfo(String uri, long length, String etag, String logicalUri) {
+        this(uri, length, etag, logicalUri, "");
+    }
+
     public ObjectInfo(String uri, long length, String etag) {
         this(uri, length, etag, uri);
     }

@@ -110,6 +110,9 @@ public interface ObjectStore extends AutoCloseable {
         }
     }
 
+    /** Throws if S3 would deny the creation of the object, and leaves none. */
+    default void checkPutAccess(String uri) throws IOException {}
+
     /** Creates or replaces the object. */
     void putBytes(String uri, byte[] content) throws IOException;
 

@@ -87,9 +87,12 @@ final class S3Clients {
                                         .maxConnections(MAX_CONNECTION_COUNT)
                                         .connectionTimeout(config.stallTimeout())
                                         .socketTimeout(Duration.ZERO))
-                        .crossRegionAccessEnabled(true)
+                        .crossRegionAccessEnabled(config.bucketOptions().allowsOtherRegions())
                         .overrideConfiguration(
-                                override -> override.retryStrategy(AwsRetryStrategy.doNotRetry()))
+                                override ->
+                                        override.retryStrategy(AwsRetryStrategy.doNotRetry())
+                                                .addExecutionInterceptor(
+                                                        config.bucketOptions().createInterceptor()))
                         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                         .serviceConfiguration(

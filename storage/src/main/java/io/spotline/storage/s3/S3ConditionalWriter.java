@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -76,11 +77,19 @@ final class S3ConditionalWriter {
         }
     }
 
+    void checkPutAccess(String uri) throws IOException {
+        if (probePut(uri, new byte[1])) {
+            deleter.deleteObjects(List.of(uri));
+        }
+    }
+
     /**
      * Sends the PUT with a wrong Content-MD5, which the store compares after it has authorized and
      * admitted the request. Throws if it still refuses the request before that.
+     *
+     * @return whether the store has ignored the mismatch, and created the object
      */
-    private void probePut(String uri, byte[] content) throws IOException {
+    private boolean probePut(String uri, byte[] content) throws IOException {
         var body = S3Uploader.Body.wrapBytes(content);
         PutObjectRequest request =
                 PutObjectRequest.builder()
@@ -90,28 +99,31 @@ final class S3ConditionalWriter {
                         .contentMD5(MISMATCHING_MD5)
                         .ifNoneMatch("*")
                         .build();
-        requests.sendWithRetries(
+        return requests.sendWithRetries(
                 uri,
                 progress -> {
                     try {
                         client.putObject(request, body.createRequestBody(progress));
+                        return true;
                     } catch (S3Exception e) {
                         if (!isProbeAdmitted(uri, e)) {
                             throw e;
                         }
+                        return false;
                     }
-                    return true;
                 });
     }
 
     /**
      * Stores differ in their error code for the probe's Content-MD5, so status 400 is a refusal
-     * only if it concerns the credentials or repeats the error of the PUT itself.
+     * only if it concerns the credentials or the key of KMS, or repeats the error of the PUT
+     * itself.
      */
     private boolean isProbeAdmitted(String uri, S3Exception reply) {
         return reply.statusCode() == 412
                 || S3Requests.getErrorCode(reply).equals("BadDigest")
                 || (reply.statusCode() == 400
+                        && !S3Requests.getErrorCode(reply).startsWith("KMS.")
                         && !S3Requests.TOKEN_ERROR_CODES.contains(S3Requests.getErrorCode(reply))
                         && !describeError(reply).equals(refusalsByUri.get(uri)));
     }

@@ -18,7 +18,8 @@ public record S3Config(
         @Nullable AccessKey accessKey,
         Duration stallTimeout,
         Duration retryTimeout,
-        long partBytes) {
+        long partBytes,
+        BucketOptions bucketOptions) {
     /** Static S3 credentials. */
     public record AccessKey(String id, String secret) {
         @Override
@@ -28,18 +29,31 @@ public record S3Config(
     }
 
     public static S3Config createDefault() {
-        return new S3Config(null, null, Duration.ofSeconds(20), Duration.ofSeconds(15), 64 << 20);
+        return new S3Config(
+                null,
+                null,
+                Duration.ofSeconds(20),
+                Duration.ofSeconds(15),
+                64 << 20,
+                BucketOptions.parseVariables(System.getenv()));
     }
 
     public S3Config withEndpoint(URI newEndpoint, @Nullable AccessKey newAccessKey) {
-        return new S3Config(newEndpoint, newAccessKey, stallTimeout, retryTimeout, partBytes);
+        return new S3Config(
+                newEndpoint, newAccessKey, stallTimeout, retryTimeout, partBytes, bucketOptions);
     }
 
     public S3Config withTimeouts(Duration newStallTimeout, Duration newRetryTimeout) {
-        return new S3Config(endpoint, accessKey, newStallTimeout, newRetryTimeout, partBytes);
+        return new S3Config(
+                endpoint, accessKey, newStallTimeout, newRetryTimeout, partBytes, bucketOptions);
     }
 
     public S3Config withPartBytes(long newPartBytes) {
-        return new S3Config(endpoint, accessKey, stallTimeout, retryTimeout, newPartBytes);
+        return new S3Config(
+                endpoint, accessKey, stallTimeout, retryTimeout, newPartBytes, bucketOptions);
+    }
+
+    public S3Config withBucketOptions(BucketOptions newOptions) {
+        return new S3Config(endpoint, accessKey, stallTimeout, retryTimeout, partBytes, newOptions);
     }
 }

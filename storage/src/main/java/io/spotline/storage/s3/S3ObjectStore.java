@@ -79,7 +79,11 @@ public final class S3ObjectStore implements ObjectStore {
                     requests.sendWithRetries(
                             uri, _ -> client.headObject(head -> head.bucket(bucket).key(key)));
             return Optional.of(
-                    new ObjectInfo(uri, response.contentLength(), quoteEtag(response.eTag())));
+                    createInfo(
+                            uri,
+                            response.contentLength(),
+                            response.eTag(),
+                            response.storageClassAsString()));
         } catch (ObjectNotFoundException _) {
             return Optional.empty();
         }
@@ -102,10 +106,11 @@ public final class S3ObjectStore implements ObjectStore {
                 response.contents().stream()
                         .map(
                                 entry ->
-                                        new ObjectInfo(
+                                        createInfo(
                                                 bucketUri + entry.key(),
                                                 entry.size(),
-                                                quoteEtag(entry.eTag())))
+                                                entry.eTag(),
+                                                entry.storageClassAsString()))
                         .toList(),
                 response.commonPrefixes().stream()
                         .map(entry -> bucketUri + entry.prefix())
@@ -113,6 +118,12 @@ public final class S3ObjectStore implements ObjectStore {
                 response.isTruncated()
                         ? Objects.requireNonNull(response.nextContinuationToken())
                         : null);
+    }
+
+    private static ObjectInfo createInfo(
+            String uri, long length, String etag, @Nullable String storageClass) {
+        return new ObjectInfo(
+                uri, length, quoteEtag(etag), uri, Objects.requireNonNullElse(storageClass, ""));
     }
 
     private ListObjectsV2Response sendList(ListObjectsV2Request request) throws IOException {
@@ -152,6 +163,11 @@ public final class S3ObjectStore implements ObjectStore {
         requests.sendWithRetries(
                 uri,
                 progress -> uploader.sendPut(uri, body, S3Uploader.Precondition.NONE, progress));
+    }
+
+    @Override
+    public void checkPutAccess(String uri) throws IOException {
+        conditionalWriter.checkPutAccess(uri);
     }
 
     @Override

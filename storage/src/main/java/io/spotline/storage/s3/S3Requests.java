@@ -272,6 +272,19 @@ final class S3Requests {
             case CredentialsException e -> retryDenial(uri, e, CREDENTIALS_RETRY_TIMEOUT);
             case AwsServiceException e when isTokenError(e) ->
                     retryDenial(uri, e, CREDENTIALS_RETRY_TIMEOUT);
+            // Its status is 403, but other credentials would not help.
+            case AwsServiceException e when getErrorCode(e).equals("InvalidObjectState") ->
+                    throw new StorageException(
+                            uri,
+                            uri
+                                    + " is archived; restore it with 'aws s3api restore-object', which takes up to two days",
+                            e);
+            case AwsServiceException e when isInOtherRegion(e) ->
+                    throw new StorageException(
+                            uri,
+                            "the bucket of %s is in another region, which %s=off excludes; copy the data to this region"
+                                    .formatted(uri, BucketOptions.OTHER_REGIONS_VARIABLE),
+                            e);
             case AwsServiceException e when !isTransient(e) ->
                     switch (e.statusCode()) {
                         case 401, 403 -> retryDenial(uri, e, REFUSAL_RETRY_TIMEOUT);
@@ -293,6 +306,13 @@ final class S3Requests {
             default ->
                     new Retry(config.retryTimeout(), new StoreUnavailableException(uri, failure));
         };
+    }
+
+    private boolean isInOtherRegion(AwsServiceException e) {
+        return !config.bucketOptions().allowsOtherRegions()
+                && (e.statusCode() == 301
+                        || e.statusCode() == 307
+                        || getErrorCode(e).equals("IllegalLocationConstraintException"));
     }
 
     private static Retry retryDenial(String uri, Exception failure, Duration timeout) {

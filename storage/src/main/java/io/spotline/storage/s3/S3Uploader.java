@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -44,6 +45,10 @@ public final class S3Uploader {
     private static final long MAX_PART_BYTES = 5L << 30;
     private static final int MAX_PART_COUNT = 10_000;
     private static final String UPLOAD_TOKEN_KEY = "spotline-upload";
+
+    /** After these errors of a completion, only a new upload can succeed. */
+    private static final Set<String> ENDED_UPLOAD_CODES =
+            Set.of("NoSuchUpload", "ConditionalRequestConflict");
 
     /** The conditional headers of a write. */
     record Precondition(@Nullable String ifMatch, @Nullable String ifNoneMatch) {
@@ -214,13 +219,13 @@ public final class S3Uploader {
             }
             return response;
         } catch (S3Exception e) {
-            if (e.statusCode() != 404 && !S3Requests.getErrorCode(e).equals("NoSuchUpload")) {
+            if (e.statusCode() != 404 && !ENDED_UPLOAD_CODES.contains(S3Requests.getErrorCode(e))) {
                 throw e;
             }
-            // The upload is gone: an attempt whose reply was lost may have completed it.
+            // An attempt whose reply was lost may have completed it.
             var object = client.headObject(head -> head.bucket(bucket).key(key));
             if (!uploadToken.equals(object.metadata().get(UPLOAD_TOKEN_KEY))) {
-                throw e;
+                throw new ObjectNotFoundException(uri, e);
             }
             return object;
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.input.ArchivedInputs;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageException;
@@ -78,6 +79,48 @@ class S3ErrorTest extends S3MockFixture {
         addReply("PUT", 200, "");
 
         store.putBytes(OBJECT_URI, CONTENT);
+        assertThat(requestHeaders).hasSize(2);
+    }
+
+    @Test
+    void distinguishesArchivedObjectFromDeniedAccess() {
+        addReply("GET", 403, formatError("InvalidObjectState"));
+
+        assertThatThrownBy(() -> store.openObject(new ObjectInfo(OBJECT_URI, 1, "\"e\""), 0).read())
+                .isExactlyInstanceOf(StorageException.class)
+                .hasMessageStartingWith(OBJECT_URI + " is archived");
+        assertThat(requestHeaders).hasSize(1);
+    }
+
+    @Test
+    void readsOneByteOfEachInputThatMayBeArchived() throws IOException {
+        addReply(
+                "GET",
+                200,
+                """
+                <ListBucketResult><IsTruncated>false</IsTruncated>
+                <Contents><Key>new</Key><Size>1</Size><ETag>e</ETag><StorageClass>GLACIER_IR</StorageClass></Contents>
+                <Contents><Key>old</Key><Size>1</Size><ETag>e</ETag><StorageClass>GLACIER</StorageClass></Contents>
+                </ListBucketResult>
+                """);
+        List<ObjectInfo> objects = store.listPage("s3://data/", true, null).objects();
+        addReply("GET", 200, "r");
+        addReply("GET", 403, formatError("InvalidObjectState"));
+
+        ArchivedInputs.checkObjects(store, objects);
+        assertThatThrownBy(() -> ArchivedInputs.checkObjects(store, objects))
+                .hasMessageStartingWith("s3://data/old is archived");
+        assertThat(requestHeaders).hasSize(3);
+    }
+
+    @Test
+    void probesAccessWithAPutThatCannotSucceed() throws IOException {
+        addReply("PUT", 400, formatError("BadDigest"));
+        addReply("PUT", 400, formatError("KMS.DisabledException"));
+
+        store.checkPutAccess(OBJECT_URI);
+        assertThatThrownBy(() -> store.checkPutAccess(OBJECT_URI))
+                .isExactlyInstanceOf(StorageException.class);
         assertThat(requestHeaders).hasSize(2);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.StorageException;
+import io.spotline.storage.object.StoreUnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +44,24 @@ class S3ReplyTest extends S3MockFixture {
     void acceptsOwnObjectWhenRepeatedCompletionFindsNoUpload() throws IOException {
         putMultipartFile(INTERNAL_ERROR, "<Error><Code>NoSuchUpload</Code></Error>");
         assertThat(replies).isEmpty();
+    }
+
+    @Test
+    void abandonsUploadAfterConflictOfItsCompletion() throws IOException {
+        addReply(
+                "POST",
+                200,
+                "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
+        addReply("POST", 409, "<Error><Code>ConditionalRequestConflict</Code></Error>");
+        addReply("HEAD", 404, "");
+        addReply("DELETE", 200, "");
+        addReply("POST", 400, "<Error><Code>InvalidRequest</Code></Error>");
+        Path file = Files.write(directory.resolve("file"), new byte[PART_BYTES + 1]);
+
+        assertThatThrownBy(() -> store.putFile(OBJECT_URI, file))
+                .as("the caller repeats the whole upload")
+                .isInstanceOf(StoreUnavailableException.class);
+        assertThat(replies).as("the completion is not repeated").hasSize(1);
     }
 
     @Test

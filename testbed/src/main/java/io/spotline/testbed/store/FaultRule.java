@@ -28,6 +28,8 @@ public record FaultRule(
         SLOW_DOWN,
         /** Replies 409 ConditionalRequestConflict without applying the request. */
         CONFLICT,
+        /** Replies 403 AccessDenied without applying the request. */
+        DENY,
         /** Replies 400 InvalidRequest without applying the request. */
         INVALID_REQUEST,
         /** Applies the request, then closes the connection without a reply. */
