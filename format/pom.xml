@@ -60,6 +60,11 @@
     </dependency>
     <dependency>
       <groupId>io.spotline</groupId>
+      <artifactId>spotline-genomics</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spotline</groupId>
       <artifactId>spotline-test-support</artifactId>
       <scope>test</scope>
     </dependency>

@@ -47,7 +47,7 @@ Measured on the quiet machine, alternating, FASTQ records from a 359 MB file, MB
 | zlib (10750e9) | 374–385 | 387–391 | 378–383 |
 | ISA-L 2.30 (9c6e539) | 630–643 | 640–650 | 640–644 |
 
-**Open gap:** one task still reads the whole file. BGZF input avoids that.
+Files from 32 MiB are now [split](gzip-splits.md).
 
 ## Parsing
 

@@ -34,6 +34,21 @@ public final class ByteArrays {
         return Math.min(index, end);
     }
 
+    /** Returns the number of bytes in the range that equal {@code value}. */
+    public static int countByte(byte[] bytes, int start, int end, byte value) {
+        long pattern = Byte.toUnsignedLong(value) * LOW_BITS;
+        int count = 0;
+        int index = start;
+        for (; index <= end - Long.BYTES; index += Long.BYTES) {
+            long word = getWord(bytes, index) ^ pattern;
+            count += Long.bitCount(~(((word & ~HIGH_BITS) + ~HIGH_BITS) | word) & HIGH_BITS);
+        }
+        for (; index < end; index++) {
+            count += bytes[index] == value ? 1 : 0;
+        }
+        return count;
+    }
+
     /** Like {@link #findByte}, for the first of three values. */
     public static int findAnyByte(
             byte[] bytes, int start, int end, byte first, byte second, byte third) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The part of an input file that one task reads. The splits of a file partition its decompressed
@@ -33,6 +34,20 @@ public interface FileSplit {
      * Returns whether the split covers the file. Always true for a format that is not splittable.
      */
     boolean isWholeFile();
+
+    /**
+     * Returns the number of records before the split, if it is the whole file or a {@linkplain
+     * InputFormat#createRecordScanner scanner} has found its ends. Its lines are then whole
+     * records.
+     */
+    default OptionalLong countPrecedingRecords() {
+        return isWholeFile() ? OptionalLong.of(0) : OptionalLong.empty();
+    }
+
+    /** Returns the number of line feeds before the split, if that is known. */
+    default OptionalLong countPrecedingLineFeeds() {
+        return isFirst() ? OptionalLong.of(0) : OptionalLong.empty();
+    }
 
     /** Returns a split that covers the same file, for example to read its header. */
     FileSplit getWholeFile();

@@ -1,6 +1,7 @@
 package io.spotline.api;
 
 import java.io.IOException;
+import java.util.Optional;
 
 /** Parses the files of a source. Implementations are stateless. */
 public interface InputFormat<T> {
@@ -15,6 +16,15 @@ public interface InputFormat<T> {
      */
     default InputFormat<T> pinRelatedFiles(Pipeline pipeline, String glob) {
         return this;
+    }
+
+    /**
+     * Returns a new scanner, for a format whose records span lines. Where splits are found by a
+     * pass over the file, as for gzip, each then starts at the line feed that ends a record. Such
+     * splits are used even if the format is not {@linkplain #isSplittable splittable}.
+     */
+    default Optional<RecordScanner> createRecordScanner(boolean allowsBadRecords) {
+        return Optional.empty();
     }
 
     /**

@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /**
  * Reads the lines of a split as ranges of a reused buffer. Over all splits of a file, {@link
@@ -32,6 +33,7 @@ public final class LineReader implements Closeable {
     private final FileSplit split;
     private final SplitInputStream input;
     private final boolean isFirstSplit;
+    private final boolean hasLineNumbers;
     private final boolean acceptsNul;
     private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
     private long bufferOffset;
@@ -50,6 +52,10 @@ public final class LineReader implements Closeable {
         this.input = split.openContent();
         this.isFirstSplit = split.isFirst();
         this.isFileStartChecked = isFirstSplit;
+        OptionalLong lineFeedCount = split.countPrecedingLineFeeds();
+        this.hasLineNumbers = lineFeedCount.isPresent();
+        // The line in which a later split starts is skipped.
+        this.lineNumber = isFirstSplit ? 0 : lineFeedCount.orElse(0) + 1;
         this.splitLength = input.getSplitLength();
     }
 
@@ -291,7 +297,7 @@ public final class LineReader implements Closeable {
                 throw new UncheckedIOException(exception);
             }
         }
-        String location = isFirstSplit ? "line " + lineNumber : input.describeOffset(lineOffset);
+        String location = hasLineNumbers ? "line " + lineNumber : input.describeOffset(lineOffset);
         return new MalformedRecordException(location + ": " + cause);
     }
 

@@ -226,6 +226,11 @@ public class RandomlyDividedJob implements LoadedJob {
     }
 
     @Override
+    public void scanSource(TaskSpec task, TaskEnvironment environment) throws TaskFailedException {
+        job.scanSource(task, environment);
+    }
+
+    @Override
     public long countPositions(TaskSpec task, TaskEnvironment environment)
             throws TaskFailedException {
         return job.countPositions(task, environment);

@@ -4,14 +4,16 @@ import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
 import io.spotline.api.LineReader;
+import io.spotline.api.RecordScanner;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Optional;
 
 /**
  * Cuts each FASTQ file into batches of {@code batchReadCount} reads, for a command. Equal batch
  * indexes of two mate files hold the same pairs. A batch is one or more consecutive blocks, which
- * are validated and small enough to be records. One task reads each file. A bad read is never
- * skipped, because that would shift the pairs.
+ * are validated and small enough to be records. A bad read is never skipped, because that would
+ * shift the pairs.
  */
 public record FastqBatchFormat(long batchReadCount) implements InputFormat<FastqBlock> {
     private static final int BLOCK_BYTES = 256 << 10;
@@ -35,8 +37,15 @@ public record FastqBatchFormat(long batchReadCount) implements InputFormat<Fastq
     }
 
     @Override
+    public Optional<RecordScanner> createRecordScanner(boolean allowsBadRecords) {
+        return Optional.of(new FastqRecordScanner(/* allowsBadRecords= */ false));
+    }
+
+    @Override
     public void readRecords(FileSplit split, Emitter<FastqBlock> output) throws IOException {
-        BlockWriter blocks = new BlockWriter(batchReadCount, output);
+        BlockWriter blocks =
+                new BlockWriter(
+                        batchReadCount, split.countPrecedingRecords().orElseThrow(), output);
         try (LineReader lines = LineReader.open(split)) {
             FastqParser parser = new FastqParser(lines, split);
             while (lines.readNonBlankLine()) {
@@ -53,7 +62,8 @@ public record FastqBatchFormat(long batchReadCount) implements InputFormat<Fastq
         private long fileReadCount;
         private int blockReadCount;
 
-        BlockWriter(long batchReadCount, Emitter<FastqBlock> output) {
+        BlockWriter(long batchReadCount, long precedingReadCount, Emitter<FastqBlock> output) {
+            fileReadCount = precedingReadCount;
             this.batchReadCount = batchReadCount;
             this.output = output;
         }

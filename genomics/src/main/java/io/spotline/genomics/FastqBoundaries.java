@@ -47,7 +47,7 @@ final class FastqBoundaries {
                 && canFollowRecord(lines.peekFirstByte(4));
     }
 
-    private static boolean canFollowRecord(int firstByte) {
+    static boolean canFollowRecord(int firstByte) {
         return firstByte == '@' || firstByte <= ' ';
     }
 }

@@ -5,11 +5,14 @@ import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
 import io.spotline.api.LineReader;
 import io.spotline.api.MalformedRecordException;
+import io.spotline.api.RecordScanner;
 import java.io.IOException;
+import java.util.Optional;
 
 /**
- * FASTQ. A split starts at its first four-line record, and the previous split reads up to that
- * record. One task reads a file that has wrapped lines in its first 64 KiB.
+ * FASTQ. Unless a scanner has found its ends, a split starts at its first four-line record, the
+ * previous split reads up to that record, and one task reads a file that has wrapped lines in its
+ * first 64 KiB.
  */
 public final class FastqFormat implements InputFormat<FastqRecord> {
     private static final int PROBE_BYTES = 64 << 10;
@@ -42,8 +45,16 @@ public final class FastqFormat implements InputFormat<FastqRecord> {
     }
 
     @Override
+    public Optional<RecordScanner> createRecordScanner(boolean allowsBadRecords) {
+        return isSplittable
+                ? Optional.of(new FastqRecordScanner(allowsBadRecords))
+                : Optional.empty();
+    }
+
+    @Override
     public void readRecords(FileSplit split, Emitter<FastqRecord> output) throws IOException {
-        if (split.isWholeFile() || !startsWithWrappedRecords(split.getWholeFile())) {
+        if (split.countPrecedingRecords().isPresent()
+                || !startsWithWrappedRecords(split.getWholeFile())) {
             readRange(split, split, output);
         } else if (split.isFirst()) {
             readRange(split, split.getWholeFile(), output);
@@ -71,7 +82,8 @@ public final class FastqFormat implements InputFormat<FastqRecord> {
     private static void readRange(FileSplit split, FileSplit range, Emitter<FastqRecord> output)
             throws IOException {
         try (LineReader lines = LineReader.open(range)) {
-            while (!range.isFirst() && !FastqBoundaries.precedesBoundary(lines)) {
+            boolean isExact = range.countPrecedingRecords().isPresent();
+            while (!isExact && !range.isFirst() && !FastqBoundaries.precedesBoundary(lines)) {
                 if (!lines.readLine()) {
                     return;
                 }
@@ -82,7 +94,8 @@ public final class FastqFormat implements InputFormat<FastqRecord> {
                 // Any bad record but one of four lines leaves the next title uncertain.
                 boolean canReject = allowsBadRecords && FastqBoundaries.precedesFourLines(lines);
                 if (!lines.readLine()
-                        && (FastqBoundaries.precedesBoundary(lines)
+                        && (isExact
+                                || FastqBoundaries.precedesBoundary(lines)
                                 || !lines.readContinuationLine())) {
                     return;
                 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and validates consecutive FASTQ records. */
@@ -20,8 +21,8 @@ final class FastqParser {
     private static final int LINE_COUNT = 4;
 
     private final LineReader lines;
-    private final boolean isFirstSplit;
-    private final boolean isWholeFile;
+    private final boolean hasRecordNumbers;
+    private final boolean hasExactBoundaries;
 
     private long recordNumber;
     private boolean hasWrappedRecord;
@@ -32,8 +33,10 @@ final class FastqParser {
 
     FastqParser(LineReader lines, FileSplit split) {
         this.lines = lines;
-        this.isFirstSplit = split.isFirst();
-        this.isWholeFile = split.isWholeFile();
+        OptionalLong precedingRecordCount = split.countPrecedingRecords();
+        hasExactBoundaries = precedingRecordCount.isPresent();
+        hasRecordNumbers = hasExactBoundaries || split.isFirst();
+        recordNumber = precedingRecordCount.orElse(0);
     }
 
     /** Returns whether a record so far has had more than four lines. */
@@ -135,7 +138,7 @@ final class FastqParser {
         qualities.writeBytes(firstLine);
         byte[] line = firstLine;
         while (qualities.size() < baseCount) {
-            if (!isWholeFile
+            if (!hasExactBoundaries
                     && rawLines == null
                     && line.length > 0
                     && line[0] == '@'
@@ -214,7 +217,7 @@ final class FastqParser {
     }
 
     private MalformedRecordException createException(String cause, String titleLabel) {
-        String prefix = isFirstSplit ? "FASTQ record " + recordNumber + ": " : "";
+        String prefix = hasRecordNumbers ? "FASTQ record " + recordNumber + ": " : "";
         String suffix =
                 lastTitle.length == 0
                         ? ""

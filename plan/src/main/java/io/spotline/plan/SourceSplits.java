@@ -1,12 +1,28 @@
 package io.spotline.plan;
 
+import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.TaskSpec;
+import java.util.List;
 
 /** Assigns the planned splits of a source to a task. */
 public final class SourceSplits {
     private SourceSplits() {}
+
+    /** Returns whether a task with {@code splits} scans them before it takes a slot. */
+    public static boolean isSequential(List<InputSplit> splits) {
+        return !splits.isEmpty() && splits.getFirst().getRangeBytes() > 0;
+    }
+
+    /** Returns whether task {@code taskIndex} starts where the scan of the task before it ends. */
+    public static boolean continuesScan(Source source, int taskIndex) {
+        if (taskIndex >= source.getTasksCount()) {
+            return false;
+        }
+        List<InputSplit> splits = source.getTasks(taskIndex).getSplitsList();
+        return isSequential(splits) && splits.getFirst().getStartOffset() > 0;
+    }
 
     /** Adds the splits of task {@code taskIndex}, and the objects whose headers it compares. */
     public static void addSplits(Source source, int taskIndex, TaskSpec.Builder spec) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.spotline.execution.task.AdjustableRange;
 import io.spotline.execution.task.AdjustableRange.Progress;
+import io.spotline.format.source.SequentialSplits;
 import io.spotline.plan.Positions;
 import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.AttemptSplit;
@@ -199,7 +200,7 @@ public final class AttemptDivider {
         if (remainder != null && countLaterSteps(remainder) > 0) {
             ranges = releaseRanges(remainder, request);
         }
-        if (isKeyed && !ranges.isEmpty()) {
+        if ((isKeyed || SequentialSplits.isSpooled(spec.getSplitsList())) && !ranges.isEmpty()) {
             // The leader must know the new end before a result that shows it.
             reportSplit(ranges, false);
             host.extractInputs(ranges, extracted -> reportSplit(extracted, true));

@@ -25,6 +25,9 @@ public interface LoadedJob extends AutoCloseable {
      */
     PartitionInfo runTask(TaskSpec task, TaskEnvironment environment) throws TaskFailedException;
 
+    /** Finds and saves the access points of the sequential splits of {@code task}. */
+    void scanSource(TaskSpec task, TaskEnvironment environment) throws TaskFailedException;
+
     /** Returns the number of positions of a task of a BY_ORDINAL stage. Writes no output. */
     long countPositions(TaskSpec task, TaskEnvironment environment) throws TaskFailedException;
 

@@ -4,6 +4,7 @@ import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.execution.task.OutputStore;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.partition.Compression;
+import io.spotline.format.source.AccessPointStore;
 import io.spotline.format.source.InputSplits;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.storage.object.ObjectStore;
@@ -23,7 +24,8 @@ record LocalEnvironment(
         Path scratchDirectory,
         LocalSideFiles sideFiles,
         Path outputFile,
-        AtomicBoolean hasFailed)
+        AtomicBoolean hasFailed,
+        AccessPointStore accessPoints)
         implements TaskEnvironment {
 
     static InputStream openObject(ObjectStore store, InputSplit split, long offset)
@@ -39,6 +41,11 @@ record LocalEnvironment(
     @Override
     public InputStream openSource(InputSplit split, long offset) throws IOException {
         return openObject(store, split, offset);
+    }
+
+    @Override
+    public AccessPointStore getAccessPoints() {
+        return accessPoints;
     }
 
     @Override

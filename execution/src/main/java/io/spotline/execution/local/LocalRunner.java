@@ -7,6 +7,8 @@ import io.spotline.execution.jvm.JobDefaultsScope;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.plan.JobLoader;
 import io.spotline.format.partition.Compression;
+import io.spotline.format.source.AccessPointStore;
+import io.spotline.format.source.InMemoryAccessPoints;
 import io.spotline.plan.BranchPlans;
 import io.spotline.plan.BucketSample;
 import io.spotline.plan.Gathers;
@@ -316,6 +318,7 @@ public final class LocalRunner {
         }
         StageLayout layout = Gathers.chooseLayout(stage, shapes, gatheredShapes);
         List<Callable<PartitionInfo>> tasks = new ArrayList<>();
+        AccessPointStore accessPoints = new InMemoryAccessPoints();
         for (int index = 0; index < layout.getTaskCount(); index++) {
             TaskSpec.Builder task =
                     TaskSpec.newBuilder()
@@ -345,7 +348,11 @@ public final class LocalRunner {
                         task);
             }
             Path file = getOutputFile(stage, stageIndex, layout, index);
-            tasks.add(() -> runTask(stage, task.build(), file));
+            if (!SourceSplits.continuesScan(stage.getSource(), index)) {
+                accessPoints = new InMemoryAccessPoints();
+            }
+            AccessPointStore fileAccessPoints = accessPoints;
+            tasks.add(() -> runTask(stage, task.build(), file, fileAccessPoints));
         }
         List<PartitionInfo> partitions = getResults(executor.invokeAll(tasks));
 
@@ -383,7 +390,8 @@ public final class LocalRunner {
         return sample.listHeavyBuckets();
     }
 
-    private PartitionInfo runTask(Stage stage, TaskSpec task, Path file)
+    private PartitionInfo runTask(
+            Stage stage, TaskSpec task, Path file, AccessPointStore accessPoints)
             throws TaskFailedException {
         List<StageInput> inputs = TaskStages.bindInputs(stage, task).getInputsList();
         LocalEnvironment environment =
@@ -396,9 +404,16 @@ public final class LocalRunner {
                         scratchDirectory,
                         sideFiles,
                         file,
-                        hasFailed);
+                        hasFailed,
+                        accessPoints);
         long startNanos = System.nanoTime();
         try {
+            if (SourceSplits.isSequential(task.getSplitsList())) {
+                // Concurrent tasks of one file would scan the same ranges.
+                synchronized (accessPoints) {
+                    job.scanSource(task, environment);
+                }
+            }
             return job.runTask(task, environment).toBuilder()
                     .setComputeMicros(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos))
                     .build();

@@ -13,9 +13,11 @@ import io.spotline.format.codec.Codecs;
 import io.spotline.format.source.CsvFormat;
 import io.spotline.format.source.InputSplits;
 import io.spotline.format.source.InputVerifier;
+import io.spotline.format.source.SequentialSplits;
 import io.spotline.format.source.SourceReader;
 import io.spotline.format.source.TextFormat;
 import io.spotline.format.source.TsvFormat;
+import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.InputSplit;
@@ -26,35 +28,41 @@ import org.jspecify.annotations.Nullable;
 
 /** The readers that pass on records in stored order. */
 public final class StageReaders {
-    private record JobCodeReader<T>(StageReader<T> reader) implements StageReader<T> {
+    private record FileReader<R>(
+            InputFormat<?> format, StageReader<R> reader, boolean isOrderedByJobCode)
+            implements StageReader<R> {
         @Override
-        public void readRecords(OperatorContext context, Operator<T> output) {
+        public void readRecords(OperatorContext context, Operator<R> output) {
             reader.readRecords(context, output);
         }
 
         @Override
-        public boolean isOrderedByJobCode() {
-            return true;
+        public void scanSource(TaskContext task) {
+            var _ = locateSplits(task, format);
         }
     }
 
     private StageReaders() {}
 
     public static <T> StageReader<T> createFileReader(InputFormat<T> format) {
-        StageReader<T> reader = (context, output) -> readSplits(context, format, _ -> output);
-        return isBuiltIn(format) ? reader : new JobCodeReader<>(reader);
+        return new FileReader<>(
+                format,
+                (context, output) -> readSplits(context, format, _ -> output),
+                /* isOrderedByJobCode= */ !isBuiltIn(format));
     }
 
     public static <T, R> StageReader<R> createFileReader(
             InputFormat<T> format, Function<InputSplit, FlatMapFunction<T, R>> createFunction) {
-        return new JobCodeReader<>(
+        return new FileReader<>(
+                format,
                 (context, output) ->
                         readSplits(
                                 context,
                                 format,
                                 split ->
                                         NarrowOperators.createFlatMap(createFunction.apply(split))
-                                                .createOperator(context, output)));
+                                                .createOperator(context, output)),
+                /* isOrderedByJobCode= */ true);
     }
 
     public static boolean isBuiltIn(InputFormat<?> format) {
@@ -177,6 +185,24 @@ public final class StageReaders {
         }
     }
 
+    private static List<InputSplit> locateSplits(TaskContext task, InputFormat<?> format) {
+        List<InputSplit> splits = task.getTask().getSplitsList();
+        if (SourceSplits.isSequential(splits)) {
+            task.setSourceUri(InputSplits.getLogicalUri(splits.getFirst()));
+        }
+        try {
+            return SequentialSplits.locateSplits(
+                    splits,
+                    format,
+                    task.allowsBadRecords(),
+                    task.getEnvironment(),
+                    task::checkCancellation);
+        } catch (IOException exception) {
+            task.checkCancellation();
+            throw task.recordIoFailure(exception);
+        }
+    }
+
     private static <T> void readSplits(
             OperatorContext context,
             InputFormat<T> format,
@@ -185,7 +211,7 @@ public final class StageReaders {
         InputSplit firstObject =
                 task.getTask().hasFirstObject() ? task.getTask().getFirstObject() : null;
         SideOutputCollector sideOutput = task.getSideOutput();
-        for (InputSplit split : task.getTask().getSplitsList()) {
+        for (InputSplit split : locateSplits(task, format)) {
             if (split.getIndexFile()) {
                 continue;
             }

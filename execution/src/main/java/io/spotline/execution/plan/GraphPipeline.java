@@ -249,7 +249,13 @@ final class GraphPipeline implements Pipeline {
         }
         graph.hasHeaderDefinitions |= !StageReaders.isBuiltIn(format);
         boolean isSplittable = format.isSplittable();
-        Source source = Source.newBuilder().setGlob(glob).setSplittable(isSplittable).build();
+        Source source =
+                Source.newBuilder()
+                        .setGlob(glob)
+                        .setSplittable(isSplittable)
+                        .setHasRecordScanner(
+                                format.createRecordScanner(graph.allowsBadRecords()).isPresent())
+                        .build();
         return graph.addDataset(
                 "read",
                 new Operation.Read(source, reader),

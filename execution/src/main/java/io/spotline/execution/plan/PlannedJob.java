@@ -268,6 +268,12 @@ public final class PlannedJob implements LoadedJob {
     }
 
     @Override
+    public void scanSource(TaskSpec task, TaskEnvironment environment) throws TaskFailedException {
+        PlannedStage stage = findStage(task);
+        runInContext(stage, task, environment, stage::scanSource).endTask();
+    }
+
+    @Override
     public long countPositions(TaskSpec task, TaskEnvironment environment)
             throws TaskFailedException {
         PlannedStage stage = findStage(task);

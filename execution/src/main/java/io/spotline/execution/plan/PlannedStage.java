@@ -152,6 +152,14 @@ record PlannedStage(
         }
     }
 
+    void scanSource(TaskContext task) {
+        try {
+            reader.code().scanSource(task);
+        } catch (Throwable cause) {
+            task.recordOperatorFailure(reader.name(), null, cause);
+        }
+    }
+
     /** Runs the steps up to the gate, which leaves the number of its items in {@code task}. */
     void countPositions(TaskContext task, DivisionPlan plan) {
         Chain chain =

@@ -1,5 +1,6 @@
 package io.spotline.format.source;
 
+import io.spotline.protocol.message.SequentialCodec;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -16,7 +17,8 @@ enum Compression {
 
     static final short GZIP_MAGIC = (short) 0x8B1F;
 
-    private static final List<String> SUFFIXES = List.of(".gz", ".bgz", ".bgzf", ".bam", ".zst");
+    private static final List<String> SUFFIXES =
+            List.of(".gz", ".bgz", ".bgzf", ".bam", ".cram", ".zst");
 
     /** Identifies the compression from an object's first {@link #SIGNATURE_BYTES} or all bytes. */
     static Compression identifyCompression(byte[] prefix) {
@@ -34,6 +36,14 @@ enum Compression {
             }
         }
         return NONE;
+    }
+
+    SequentialCodec getSequentialCodec() {
+        return switch (this) {
+            case NONE -> SequentialCodec.SEQUENTIAL_CODEC_PLAIN;
+            case GZIP, BGZF -> SequentialCodec.SEQUENTIAL_CODEC_GZIP;
+            case ZSTD -> SequentialCodec.SEQUENTIAL_CODEC_ZSTD;
+        };
     }
 
     static boolean hasCompressedSuffix(String uri) {

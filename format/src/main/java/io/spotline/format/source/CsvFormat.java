@@ -7,9 +7,11 @@ import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
+import io.spotline.api.RecordScanner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,13 @@ public final class CsvFormat<T> implements InputFormat<T> {
     }
 
     @Override
+    public Optional<RecordScanner> createRecordScanner(boolean allowsBadRecords) {
+        return options.isSplittable()
+                ? Optional.of(new CsvRecordScanner(options))
+                : Optional.empty();
+    }
+
+    @Override
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
         Header header;
         try (CsvRows rows = new CsvRows(split.getWholeFile(), options, /* isProbe= */ false)) {
@@ -73,7 +82,8 @@ public final class CsvFormat<T> implements InputFormat<T> {
                 if (options.hasHeader()) {
                     rows.readRow();
                 }
-            } else if (CsvBoundaries.startsInQuotes((ObjectSplit) split, header.layout())) {
+            } else if (split.countPrecedingRecords().isEmpty()
+                    && CsvBoundaries.startsInQuotes((ObjectSplit) split, header.layout())) {
                 skipContinuedRows(rows);
             }
             readRows(split, rows, header, output);

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class CsvRows extends ByteFields implements Closeable {
 
     private final SplitInputStream input;
     private final boolean isFirstSplit;
+    private final boolean hasLineNumbers;
     private final boolean isProbe;
     private final byte[] separator;
     private final byte @Nullable [] nullMarker;
@@ -44,7 +46,7 @@ final class CsvRows extends ByteFields implements Closeable {
     private boolean isSplitEnded;
     private boolean isQuotingEnabled = true;
     private long lineNumber;
-    private long nextLineNumber = 1;
+    private long nextLineNumber;
 
     private boolean hasQuotedField;
     private boolean hasDoubledQuote;
@@ -58,6 +60,9 @@ final class CsvRows extends ByteFields implements Closeable {
         this.separator = options.separator().getBytes(UTF_8);
         this.nullMarker = options.nullMarker().map(marker -> marker.getBytes(UTF_8)).orElse(null);
         this.isFirstSplit = split.isFirst();
+        OptionalLong lineFeedCount = split.countPrecedingLineFeeds();
+        this.hasLineNumbers = lineFeedCount.isPresent();
+        this.nextLineNumber = isFirstSplit ? 1 : lineFeedCount.orElse(0) + 2;
         this.isProbe = isProbe;
         this.input = split.openContent();
     }
@@ -93,7 +98,8 @@ final class CsvRows extends ByteFields implements Closeable {
             int end = scanRow(startsInQuotes);
             if (end != INCOMPLETE) {
                 position = end;
-                nextLineNumber += 1 + (hasQuotedField && isFirstSplit ? countInnerLineFeeds() : 0);
+                nextLineNumber +=
+                        1 + (hasQuotedField && hasLineNumbers ? countInnerLineFeeds() : 0);
                 isSplitEnded = endsWithLineFeed() && crossesSplitEnd();
                 return true;
             }
@@ -325,7 +331,9 @@ final class CsvRows extends ByteFields implements Closeable {
     @Override
     public MalformedRecordException createRowException(String cause) {
         String location =
-                isFirstSplit ? "line " + lineNumber : input.describeOffset(bufferOffset + rowStart);
+                hasLineNumbers
+                        ? "line " + lineNumber
+                        : input.describeOffset(bufferOffset + rowStart);
         return new MalformedRecordException(location + ": " + cause);
     }
 

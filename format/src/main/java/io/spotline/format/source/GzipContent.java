@@ -23,14 +23,7 @@ final class GzipContent extends SplitInputStream {
     private static final int MAX_BGZF_BLOCK_BYTES = 64 << 10;
     private static final int MAX_BUFFER_BYTES = 256 << 20;
     private static final int EXPECTED_MAX_RATIO = 4;
-    private static final int DEFLATE_METHOD = 8;
-    private static final int HEADER_BYTES = 10;
     private static final int TRAILER_BYTES = 8;
-    private static final int FLAG_HEADER_CRC = 2;
-    private static final int FLAG_EXTRA = 4;
-    private static final int FLAG_NAME = 8;
-    private static final int FLAG_COMMENT = 16;
-    private static final int RESERVED_FLAGS = 0xE0;
     private static final DirectBufferPool INPUT_BUFFERS = new DirectBufferPool();
     private static final DirectBufferPool OUTPUT_BUFFERS = new DirectBufferPool();
 
@@ -92,10 +85,16 @@ final class GzipContent extends SplitInputStream {
                 output.get(target, offset, byteCount);
                 contentLength += byteCount;
                 return byteCount;
-            } else if (inflater != null) {
-                streamMember(inflater);
-            } else if (!startMember()) {
-                return -1;
+            }
+            try {
+                if (inflater != null) {
+                    streamMember(inflater);
+                } else if (!startMember()) {
+                    return -1;
+                }
+            } catch (DataFormatException exception) {
+                output.limit(0);
+                throw GzipMembers.createException(memberOffset, exception);
             }
         }
         return 0;
@@ -116,7 +115,7 @@ final class GzipContent extends SplitInputStream {
     }
 
     /** Inflates the next member or prepares to stream it. Returns false after the last member. */
-    private boolean startMember() throws IOException {
+    private boolean startMember() throws IOException, DataFormatException {
         bufferInput(MAX_BGZF_BLOCK_BYTES);
         memberOffset = stored.getOffset() - input.remaining();
         if (memberOffset == endOffset) {
@@ -128,8 +127,7 @@ final class GzipContent extends SplitInputStream {
         }
         if (!input.hasRemaining()) {
             if (needsBgzfEndBlock) {
-                throw new MalformedRecordException(
-                        "the file is truncated: it lacks the BGZF end-of-file block. If its writer omits that block, as bcl2fastq does, and the file is complete, recompress it: gzip -dc FILE | bgzip > NEW_FILE");
+                throw GzipMembers.createEndBlockException();
             }
             return false;
         }
@@ -137,7 +135,7 @@ final class GzipContent extends SplitInputStream {
                 input.remaining() >= Compression.SIGNATURE_BYTES
                         && Compression.isBgzfHeader(input, input.position());
         if (!(isBgzf || reserveOutputForRest()) || !inflateMember()) {
-            skipHeader();
+            GzipMembers.skipHeader(this::readHeaderByte);
             inflater = MemberInflater.createInflater();
         }
         needsBgzfEndBlock = isBgzf && (inflater != null || output.hasRemaining());
@@ -174,59 +172,25 @@ final class GzipContent extends SplitInputStream {
         }
     }
 
-    private void skipHeader() throws IOException {
-        if (bufferInput(Short.BYTES)
-                && input.getShort(input.position()) != Compression.GZIP_MAGIC) {
-            throw createException("not a gzip header");
+    private int readHeaderByte() throws IOException, DataFormatException {
+        if (!bufferInput(1)) {
+            throw new DataFormatException(GzipMembers.TRUNCATION_MESSAGE);
         }
-        requireInput(HEADER_BYTES);
-        int flags = input.get(input.position() + 3);
-        if (input.get(input.position() + 2) != DEFLATE_METHOD || (flags & RESERVED_FLAGS) != 0) {
-            throw createException("unknown compression method or flags");
-        }
-        skipInput(HEADER_BYTES);
-        if ((flags & FLAG_EXTRA) != 0) {
-            requireInput(Short.BYTES);
-            skipInput(Short.toUnsignedInt(input.getShort()));
-        }
-        int stringCount = Integer.bitCount(flags & (FLAG_NAME | FLAG_COMMENT));
-        while (stringCount > 0) {
-            requireInput(1);
-            stringCount -= input.get() == 0 ? 1 : 0;
-        }
-        if ((flags & FLAG_HEADER_CRC) != 0) {
-            skipInput(Short.BYTES);
-        }
+        return Byte.toUnsignedInt(input.get());
     }
 
     /** Refills the empty output buffer, possibly with no bytes. */
-    private void streamMember(MemberInflater memberInflater) throws IOException {
+    private void streamMember(MemberInflater memberInflater)
+            throws IOException, DataFormatException {
         boolean hasInput = bufferInput(1);
-        boolean hasEnded;
-        try {
-            hasEnded =
-                    memberInflater.inflateBytes(input, output.clear().limit(STREAM_OUTPUT_BYTES));
-        } catch (DataFormatException exception) {
-            output.limit(0);
-            throw createException(String.valueOf(exception.getMessage()));
-        }
+        boolean hasEnded =
+                memberInflater.inflateBytes(input, output.clear().limit(STREAM_OUTPUT_BYTES));
         output.flip();
         if (hasEnded) {
             memberInflater.close();
             inflater = null;
         } else if (!hasInput && !output.hasRemaining()) {
-            throw createException("the file is truncated");
-        }
-    }
-
-    private void skipInput(int byteCount) throws IOException {
-        requireInput(byteCount);
-        input.position(input.position() + byteCount);
-    }
-
-    private void requireInput(int byteCount) throws IOException {
-        if (!bufferInput(byteCount)) {
-            throw createException("the file is truncated");
+            throw new DataFormatException(GzipMembers.TRUNCATION_MESSAGE);
         }
     }
 
@@ -243,10 +207,5 @@ final class GzipContent extends SplitInputStream {
             input.flip();
         }
         return input.remaining() >= byteCount;
-    }
-
-    private MalformedRecordException createException(String cause) {
-        return new MalformedRecordException(
-                "corrupt gzip member at byte offset " + memberOffset + ": " + cause);
     }
 }

@@ -4,12 +4,14 @@ import io.spotline.api.FileSplit;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.PinnedObject;
 import io.spotline.api.SplitInputStream;
+import io.spotline.protocol.message.DecoderState;
 import io.spotline.protocol.message.HeaderDefinition;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +36,10 @@ record ObjectSplit(
 
     /** Returns another range of the same object, whose bad records fail the task. */
     private ObjectSplit withRange(InputSplit range) {
+        // The header of a sequentially split file is read without buffering the whole file.
+        long budgetBytes = split.hasContentRange() ? 0 : memoryBudgetBytes;
         return new ObjectSplit(
-                range, firstObject, opener, memoryBudgetBytes, null, List.of(), definitionHandler);
+                range, firstObject, opener, budgetBytes, null, List.of(), definitionHandler);
     }
 
     @Override
@@ -64,6 +68,20 @@ record ObjectSplit(
     @Override
     public boolean isWholeFile() {
         return isFirst() && split.getEndOffset() == split.getObjectLength();
+    }
+
+    @Override
+    public OptionalLong countPrecedingRecords() {
+        return split.getContentRange().hasRecordIndex()
+                ? OptionalLong.of(split.getContentRange().getRecordIndex())
+                : FileSplit.super.countPrecedingRecords();
+    }
+
+    @Override
+    public OptionalLong countPrecedingLineFeeds() {
+        return split.hasContentRange()
+                ? OptionalLong.of(split.getContentRange().getStart().getLineFeedCount())
+                : FileSplit.super.countPrecedingLineFeeds();
     }
 
     @Override
@@ -138,11 +156,20 @@ record ObjectSplit(
     }
 
     static InputSplit extendToWholeObject(InputSplit split) {
-        return split.toBuilder().setStartOffset(0).setEndOffset(split.getObjectLength()).build();
+        return split.toBuilder()
+                .setStartOffset(0)
+                .setEndOffset(split.getObjectLength())
+                .clearRangeBytes()
+                .clearSequentialCodec()
+                .clearContentRange()
+                .build();
     }
 
     @Override
     public SplitInputStream openContent() throws IOException {
+        if (split.hasContentRange()) {
+            return SequentialSplits.openContent(split, opener);
+        }
         StoredInput stored = new StoredInput(split, opener, split.getStartOffset());
         try {
             if (isWholeFile()) {
@@ -166,7 +193,11 @@ record ObjectSplit(
             case NONE -> openPlain(stored);
             case GZIP -> new GzipContent(stored, length, memoryBudgetBytes);
             case BGZF -> new GzipContent(stored, length, /* memoryBudgetBytes= */ 0);
-            case ZSTD -> new ZstdContent(stored);
+            case ZSTD ->
+                    new DecodedContent(
+                            new ZstdDecoder(stored, DecoderState.getDefaultInstance()),
+                            0,
+                            Long.MAX_VALUE);
         };
     }
 

@@ -17,6 +17,11 @@ public interface SourceEnvironment {
         return InputAnnotations.NONE;
     }
 
+    /** Used only for sequential splits. */
+    default AccessPointStore getAccessPoints() {
+        throw new UnsupportedOperationException(getClass() + " stores no access points");
+    }
+
     /** Returns the heap bytes that the task's buffers may use before they spill. */
     long getMemoryBudgetBytes();
 }

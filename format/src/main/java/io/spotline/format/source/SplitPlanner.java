@@ -1,6 +1,7 @@
 package io.spotline.format.source;
 
 import io.spotline.plan.PartitionCounts;
+import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SourceTask;
@@ -23,6 +24,11 @@ public final class SplitPlanner {
     private static final int MAX_CONCURRENT_READ_COUNT = 32;
     private static final int MIN_RANGE_TASK_COUNT = 1024;
     private static final int MIN_BRANCH_RANGE_TASK_COUNT = 8;
+    // The stored bytes between two access points. See journal/gzip-splits.md.
+    private static final long SEQUENTIAL_RANGE_BYTES = 16 << 20;
+    // Beyond this many ranges, a file's tasks grow with the square root, which bounds the plan.
+    private static final int UNPACKED_RANGE_COUNT = 64;
+    private static final int ZSTD_PROBE_BYTES = 1 << 20;
 
     /** Reads the start of an object. Called from several threads, and only for large objects. */
     @FunctionalInterface
@@ -54,27 +60,19 @@ public final class SplitPlanner {
             totalCost += estimateBytes(object) + OPEN_COST_BYTES;
         }
         int taskCount = PartitionCounts.chooseTaskCount(totalCost, source.getIsInBranch());
-        long splitBytes = source.getSplittable() ? totalCost / taskCount + 1 : Long.MAX_VALUE;
         List<InputSplit> markedObjects = markIndexFiles(objects);
-        List<SizedSplit> splits = new ArrayList<>();
-        try {
-            for (List<SizedSplit> objectSplits :
-                    splitObjects(markedObjects, splitBytes, prefixReader)) {
-                splits.addAll(objectSplits);
-            }
-        } catch (UncheckedIOException exception) {
-            throw new IOException(exception.getMessage(), exception.getCause());
-        }
-        List<SourceTask> tasks = packSplits(splits, taskCount);
+        List<SourceTask> tasks;
+        do {
+            List<SizedSplit> splits =
+                    splitObjects(source, markedObjects, totalCost / taskCount + 1, prefixReader);
+            tasks = packSplits(splits, taskCount);
+            taskCount /= 2;
+            // Sequential splits share no task, which can give more tasks than intended.
+        } while (tasks.size() > PartitionCounts.MAX_TASK_COUNT);
         if (objects.size() > 1) {
-            findFirstObject(markedObjects)
-                    .ifPresent(
-                            object ->
-                                    tasks.set(
-                                            0,
-                                            tasks.getFirst().toBuilder()
-                                                    .setFirstObject(object)
-                                                    .build()));
+            SourceTask.Builder firstTask = tasks.getFirst().toBuilder();
+            findFirstObject(markedObjects).ifPresent(firstTask::setFirstObject);
+            tasks.set(0, firstTask.build());
         }
         return tasks;
     }
@@ -116,49 +114,94 @@ public final class SplitPlanner {
         return object.getObjectLength() * (isCompressed ? ESTIMATED_COMPRESSION_RATIO : 1);
     }
 
-    private static List<List<SizedSplit>> splitObjects(
-            List<InputSplit> objects, long splitBytes, PrefixReader prefixReader) {
-        return objects.stream()
-                .gather(
-                        Gatherers.mapConcurrent(
-                                MAX_CONCURRENT_READ_COUNT,
-                                object -> splitObject(object, splitBytes, prefixReader)))
-                .toList();
+    private static List<SizedSplit> splitObjects(
+            Source source, List<InputSplit> objects, long splitBytes, PrefixReader prefixReader)
+            throws IOException {
+        try {
+            return objects.stream()
+                    .gather(
+                            Gatherers.mapConcurrent(
+                                    MAX_CONCURRENT_READ_COUNT,
+                                    object ->
+                                            splitObject(source, object, splitBytes, prefixReader)))
+                    .flatMap(List::stream)
+                    .toList();
+        } catch (UncheckedIOException exception) {
+            throw new IOException(exception.getMessage(), exception.getCause());
+        }
     }
 
     private static List<SizedSplit> splitObject(
-            InputSplit object, long splitBytes, PrefixReader prefixReader) {
-        long length = object.getObjectLength();
-        long estimatedBytes = estimateBytes(object);
-        InputSplit.Builder split = object.toBuilder().setStartOffset(0).setEndOffset(length);
-        long splitCount = Math.max(1, estimatedBytes / splitBytes);
-        if (splitCount > 1) {
-            switch (identifyCompression(split.build(), prefixReader)) {
-                case GZIP, ZSTD -> splitCount = 1;
-                case BGZF -> split.setBgzf(true);
-                case NONE -> {}
-            }
+            Source source, InputSplit object, long splitBytes, PrefixReader prefixReader) {
+        InputSplit whole = ObjectSplit.extendToWholeObject(object);
+        long splitCount = estimateBytes(object) / splitBytes;
+        long rangeCount = object.getObjectLength() / SEQUENTIAL_RANGE_BYTES;
+        if (splitCount < 2
+                || !(source.getSplittable() || (source.getHasRecordScanner() && rangeCount > 1))) {
+            return divideObject(whole, 1, 1);
         }
+        Compression compression =
+                Compression.identifyCompression(
+                        readPrefix(whole, Compression.SIGNATURE_BYTES, prefixReader));
+        if (source.getSplittable()
+                && (compression == Compression.NONE || compression == Compression.BGZF)) {
+            return divideObject(
+                    whole.toBuilder().setBgzf(compression == Compression.BGZF).build(),
+                    splitCount,
+                    1);
+        }
+        if (rangeCount < 2 || !hasAccessPoints(whole, compression, prefixReader)) {
+            return divideObject(whole, 1, 1);
+        }
+        return divideObject(
+                whole.toBuilder()
+                        .setRangeBytes(SEQUENTIAL_RANGE_BYTES)
+                        .setSequentialCodec(compression.getSequentialCodec())
+                        .build(),
+                Math.min(
+                        Math.min(splitCount, rangeCount),
+                        (long) Math.sqrt((double) UNPACKED_RANGE_COUNT * rangeCount)),
+                SEQUENTIAL_RANGE_BYTES);
+    }
+
+    /** Each split starts at a multiple of {@code unitBytes}. */
+    private static List<SizedSplit> divideObject(
+            InputSplit object, long splitCount, long unitBytes) {
+        long unitCount = object.getObjectLength() / unitBytes;
         List<SizedSplit> splits = new ArrayList<>();
         for (long index = 0; index < splitCount; index++) {
-            split.setStartOffset(length * index / splitCount);
-            split.setEndOffset(length * (index + 1) / splitCount);
-            splits.add(new SizedSplit(split.build(), estimatedBytes / splitCount));
+            InputSplit.Builder split =
+                    object.toBuilder().setStartOffset(unitCount * index / splitCount * unitBytes);
+            if (index + 1 < splitCount) {
+                split.setEndOffset(unitCount * (index + 1) / splitCount * unitBytes);
+            }
+            splits.add(new SizedSplit(split.build(), estimateBytes(object) / splitCount));
         }
         return splits;
     }
 
-    private static Compression identifyCompression(InputSplit object, PrefixReader prefixReader) {
+    private static boolean hasAccessPoints(
+            InputSplit object, Compression compression, PrefixReader prefixReader) {
+        return compression != Compression.ZSTD
+                || ZstdDecoder.hasSeveralFrames(
+                        readPrefix(object, ZSTD_PROBE_BYTES, prefixReader),
+                        object.getObjectLength());
+    }
+
+    private static byte[] readPrefix(InputSplit object, int byteCount, PrefixReader prefixReader) {
         try {
-            return Compression.identifyCompression(
-                    prefixReader.readPrefix(object, Compression.SIGNATURE_BYTES));
+            return prefixReader.readPrefix(
+                    object, (int) Math.min(byteCount, object.getObjectLength()));
         } catch (IOException exception) {
             throw new UncheckedIOException(
                     "cannot read " + object.getUri() + ": " + exception.getMessage(), exception);
         }
     }
 
-    /** Cuts the total cost into equal intervals; a split goes to the one that has its midpoint. */
+    /**
+     * Cuts the total cost into equal intervals; a split goes to the one that has its midpoint. A
+     * sequential split has a task of its own, so that no file waits for the scan of another.
+     */
     private static List<SourceTask> packSplits(List<SizedSplit> splits, int maxTaskCount) {
         long totalCost = 0;
         for (SizedSplit split : splits) {
@@ -172,7 +215,10 @@ public final class SplitPlanner {
         for (SizedSplit split : splits) {
             long cost = split.estimatedBytes() + OPEN_COST_BYTES;
             long intervalIndex = (precedingCost + cost / 2) / intervalCost;
-            if (intervalIndex != taskIntervalIndex && task.getSplitsCount() > 0) {
+            if (task.getSplitsCount() > 0
+                    && (intervalIndex != taskIntervalIndex
+                            || split.split().getRangeBytes() > 0
+                            || SourceSplits.isSequential(task.getSplitsList()))) {
                 tasks.add(task.build());
                 task.clear();
             }

@@ -1,5 +1,10 @@
 package io.spotline.format.source;
 
+import static io.spotline.format.source.TestCompression.BGZF_END_BLOCK;
+import static io.spotline.format.source.TestCompression.compressBgzf;
+import static io.spotline.format.source.TestCompression.compressGzip;
+import static io.spotline.format.source.TestCompression.concatenate;
+import static io.spotline.format.source.TestCompression.createBlock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,19 +14,15 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.protocol.message.InputSplit;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.zip.Deflater;
-import java.util.zip.GZIPOutputStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -32,8 +33,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CompressedInputTest {
     private static final TextFormat FORMAT = new TextFormat();
-    private static final byte[] BGZF_END_BLOCK =
-            HexFormat.of().parseHex("1f8b08040000000000ff0600424302001b0003000000000000000000");
 
     @ParameterizedTest
     @ValueSource(longs = {0, 64 << 20})
@@ -206,48 +205,5 @@ class CompressedInputTest {
                 case ZSTD -> context.compress(bytes);
             };
         }
-    }
-
-    private static byte[] compressGzip(byte[] bytes) throws IOException {
-        return compressGzip(bytes, Deflater.DEFAULT_COMPRESSION);
-    }
-
-    private static byte[] compressGzip(byte[] bytes, int level) throws IOException {
-        ByteArrayOutputStream member = new ByteArrayOutputStream();
-        try (GZIPOutputStream output =
-                new GZIPOutputStream(member) {
-                    {
-                        def.setLevel(level);
-                    }
-                }) {
-            output.write(bytes);
-        }
-        return member.toByteArray();
-    }
-
-    private static byte[] compressBgzf(byte[] bytes, int blockBytes) throws IOException {
-        ByteArrayOutputStream file = new ByteArrayOutputStream();
-        for (int offset = 0; offset < bytes.length; offset += blockBytes) {
-            int end = Math.min(offset + blockBytes, bytes.length);
-            file.write(createBlock(Arrays.copyOfRange(bytes, offset, end), Deflater.BEST_SPEED));
-        }
-        file.write(BGZF_END_BLOCK);
-        return file.toByteArray();
-    }
-
-    private static byte[] createBlock(byte[] bytes, int level) throws IOException {
-        byte[] member = compressGzip(bytes, level);
-        return ByteBuffer.allocate(member.length + 8)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .put(BGZF_END_BLOCK, 0, 16)
-                .putShort((short) (member.length + 7))
-                .put(member, 10, member.length - 10)
-                .array();
-    }
-
-    private static byte[] concatenate(byte[]... parts) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        Arrays.stream(parts).forEach(bytes::writeBytes);
-        return bytes.toByteArray();
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.plan.PartitionCounts;
+import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SourceTask;
@@ -24,6 +25,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SplitPlannerTest {
     private static final Source SOURCE =
             Source.newBuilder().setGlob("*").setSplittable(true).build();
+    private static final SplitPlanner.PrefixReader GZIP_READER =
+            (_, _) -> HexFormat.of().parseHex("1f8b0800000000000003000000000000");
     private static final SplitPlanner.PrefixReader FAILING_READER =
             (_, _) -> {
                 throw new IOException("store unreachable");
@@ -70,21 +73,62 @@ class SplitPlannerTest {
 
     @ParameterizedTest
     @CsvSource({
-        "1f8b08040000000000ff060042430200, true, true",
-        "1f8b08040000000000ff060042430200, false, false",
-        "1f8b0800000000000003000000000000, true, false",
-        "28b52ffd000000000000000000000000, true, false"
+        "1f8b08040000000000ff060042430200, true, false, 180, false",
+        "1f8b08040000000000ff060042430200, false, false, 1, false",
+        "1f8b08040000000000ff060042430200, false, true, 64, true",
+        "1f8b0800000000000003000000000000, true, false, 64, true",
+        "1f8b0800000000000003000000000000, false, false, 1, false",
+        // zstd: a frame with 1,000 bytes of content, a skippable one, and one that continues.
+        "28b52ffd60e802040000040000040000, true, false, 64, true",
+        "502a4d18040000000000100028b52ffd, true, false, 64, true",
+        "28b52ffd005804001004001004001004, true, false, 1, false"
     })
-    void splitsCompressedFileOnlyIfBgzf(String prefix, boolean isSplittable, boolean expectsSplits)
+    void splitsCompressedFileWhereItsFormatAndCodecAllow(
+            String prefix,
+            boolean isSplittable,
+            boolean hasRecordScanner,
+            int expectedTaskCount,
+            boolean expectsSequentialSplits)
             throws IOException {
         List<SourceTask> tasks =
                 SplitPlanner.planTasks(
-                        SOURCE.toBuilder().setSplittable(isSplittable).build(),
+                        SOURCE.toBuilder()
+                                .setSplittable(isSplittable)
+                                .setHasRecordScanner(hasRecordScanner)
+                                .build(),
                         List.of(createObject("reads", 1 << 30)),
                         (_, _) -> HexFormat.of().parseHex(prefix));
 
-        assertThat(tasks.size() > 1).isEqualTo(expectsSplits);
-        assertThat(tasks.getLast().getSplits(0).getBgzf()).isEqualTo(expectsSplits);
+        assertThat(tasks).hasSize(expectedTaskCount);
+        assertThat(SourceSplits.isSequential(tasks.getLast().getSplitsList()))
+                .isEqualTo(expectsSequentialSplits);
+        assertThat(tasks.getLast().getSplits(0).getBgzf())
+                .isEqualTo(expectedTaskCount > 1 && !expectsSequentialSplits);
+    }
+
+    @Test
+    void givesEachSequentialSplitItsOwnTaskAtOffsetsThatOnlyItsFileFixes() throws IOException {
+        List<InputSplit> objects = new ArrayList<>();
+        for (int index = 0; index < 3000; index++) {
+            objects.add(createObject(index + ".gz", index % 2 == 0 ? 1000 : 13_000_000L * index));
+        }
+
+        List<SourceTask> tasks = SplitPlanner.planTasks(SOURCE, objects, GZIP_READER);
+
+        assertThat(tasks).hasSizeBetween(objects.size(), PartitionCounts.MAX_TASK_COUNT);
+        for (SourceTask task : tasks) {
+            if (task.getSplitsList().stream().anyMatch(split -> split.getRangeBytes() > 0)) {
+                assertThat(task.getSplitsCount()).isEqualTo(1);
+                assertThat(task.getSplits(0).getStartOffset() % (16 << 20)).isZero();
+            }
+        }
+    }
+
+    @Test
+    void boundsTheTasksOfALargeGzipFile() throws IOException {
+        List<InputSplit> objects = List.of(createObject("reads.gz", 50_000_000_000L));
+
+        assertThat(SplitPlanner.planTasks(SOURCE, objects, GZIP_READER)).hasSize(436);
     }
 
     @Test

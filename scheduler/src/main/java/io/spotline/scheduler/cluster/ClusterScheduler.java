@@ -229,6 +229,8 @@ public final class ClusterScheduler implements Scheduler {
             case INPUTS_FETCHED_ATTEMPT_ID ->
                     components.workerEvents.applyFetch(
                             worker, event.getInputsFetchedAttemptId(), false);
+            case SCANNED_ATTEMPT_ID ->
+                    components.workerEvents.applyScan(worker, event.getScannedAttemptId());
             case STARTED_ATTEMPT_ID ->
                     components.workerEvents.applyFetch(worker, event.getStartedAttemptId(), true);
             case TASK_SUCCEEDED -> {

@@ -154,7 +154,10 @@ public final class TaskDispatcher {
                     boolean allowsQueueing =
                             isContended
                                     || job.branches.getPendingCount() > 0
-                                    || runnableCount > fleet.getSlotCount() / 2
+                                    || runnableCount
+                                                    + current.lineage.scanWaitingIndexes
+                                                            .cardinality()
+                                            > fleet.getSlotCount() / 2
                                     || current.isCompleted();
                     WorkerState worker =
                             current.demand.isHeavy()

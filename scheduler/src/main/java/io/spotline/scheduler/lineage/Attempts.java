@@ -125,6 +125,9 @@ public final class Attempts {
                         report.getInputsFetched());
         // Whether it has a slot is unknown; assuming so keeps it from being moved.
         attempt.hasStarted = report.getInputsFetched();
+        if (report.getIsScanned()) {
+            markScanned(attempt);
+        }
         attempt.progressMicros -= report.getSlotMicros();
         attempt.startMicros = attempt.progressMicros;
         if (report.getIsPublishing() || report.getSlotMicros() == 0) {
@@ -165,6 +168,10 @@ public final class Attempts {
             ledger.updatePhase(attempt);
             lineage.markChanged(attempt.task.partition);
         }
+    }
+
+    public void markScanned(Attempt attempt) {
+        lineage.markScanned(attempt.task);
     }
 
     public void markStarted(Attempt attempt) {

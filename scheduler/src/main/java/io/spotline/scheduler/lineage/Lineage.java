@@ -1,5 +1,6 @@
 package io.spotline.scheduler.lineage;
 
+import io.spotline.plan.SourceSplits;
 import io.spotline.scheduler.model.CheckpointState;
 import io.spotline.scheduler.model.Partition;
 import io.spotline.scheduler.model.StageRun;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *       store copy, and is otherwise computed.
  *   <li>A task that must be computed demands its inputs until an attempt has fetched them.
  * </ol>
+ *
+ * <p>The first run of a sequential split also waits for the scan of the split before it.
  *
  * <p>Demand over an all-to-all edge is one counter per stage, and changes spread through a queue,
  * so the cost is proportional to the change and independent of the lineage's depth.
@@ -43,6 +46,12 @@ public final class Lineage {
 
     /** Replaces the demand of an unresolved stage by that of its tasks. */
     public void activateStage(StageRun stage) {
+        for (int index = 0; index < stage.plan.getSource().getTasksCount(); index++) {
+            stage.lineage.scanWaitingIndexes.set(
+                    index,
+                    stage.isResolved()
+                            && SourceSplits.continuesScan(stage.plan.getSource(), index));
+        }
         stage.partitions.forEach(this::markChanged);
         propagateChanges();
         stage.inputEdges.endUnresolvedDemand(changedPartitions);
@@ -84,7 +93,14 @@ public final class Lineage {
         boolean isAbsent = partition.isRequired() && !partition.isAvailable();
         boolean mustRestore = isAbsent && partition.isRestorable() && !partition.isRestoring;
         boolean mustCompute = isAbsent && !partition.isRestorable();
-        boolean isRunnable = mustCompute && task.attempts.isEmpty() && task.division == null;
+        if (!mustCompute || task.division != null) {
+            markScanned(task);
+        }
+        boolean isRunnable =
+                mustCompute
+                        && task.attempts.isEmpty()
+                        && task.division == null
+                        && !stage.lineage.scanWaitingIndexes.get(task.index);
         stage.lineage.restorableIndexes.set(
                 partition.index, mustRestore && partition.isCheckpointed());
         stage.lineage.runnableRanks.set(task.rank, isRunnable);
@@ -99,6 +115,18 @@ public final class Lineage {
             updateDemand(task, mustCompute && !task.hasFetchedInputs());
         } else {
             changedDivisions.add(task);
+        }
+    }
+
+    /**
+     * Call when the access point after the splits of {@code task} is saved. It outlives the worker,
+     * and a task that misses it scans the earlier ranges itself.
+     */
+    public void markScanned(Task task) {
+        StageRun stage = task.stage;
+        if (stage.lineage.scanWaitingIndexes.get(task.index + 1)) {
+            stage.lineage.scanWaitingIndexes.clear(task.index + 1);
+            markChanged(stage.partitions.get(task.index + 1));
         }
     }
 

@@ -182,6 +182,13 @@ public final class WorkerEvents {
         }
     }
 
+    public void applyScan(WorkerState worker, long attemptId) {
+        Attempt attempt = worker.attemptsById.get(attemptId);
+        if (attempt != null) {
+            attempts.markScanned(attempt);
+        }
+    }
+
     public void applyActivity(WorkerState worker, long attemptId) {
         Attempt attempt = worker.attemptsById.get(attemptId);
         if (attempt != null) {

@@ -10,6 +10,9 @@ public final class StageLineage {
     /** The tasks that wait for a lease, by {@link Task#rank}. */
     public final BitSet runnableRanks = new BitSet();
 
+    /** The tasks, by index, that wait for the scan of the sequential split before theirs. */
+    public final BitSet scanWaitingIndexes = new BitSet();
+
     /** The partitions that wait for a restore. */
     public final BitSet restorableIndexes = new BitSet();
 

@@ -241,6 +241,7 @@ public final class JobProgress {
                 lineage.markChanged(partition);
             }
         }
+        stage.lineage.scanWaitingIndexes.clear();
         // isCompleted is part of the sort key of runnableStages.
         job.runnableStages.remove(stage);
         markCompletionProposed(stage);

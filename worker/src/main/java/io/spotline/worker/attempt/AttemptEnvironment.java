@@ -7,6 +7,7 @@ import io.spotline.execution.task.OutputStore;
 import io.spotline.execution.task.RangeEnvironment;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.partition.Compression;
+import io.spotline.format.source.AccessPointStore;
 import io.spotline.format.source.InputAnnotations;
 import io.spotline.protocol.message.DependencyRecord;
 import io.spotline.protocol.message.DependencyRecordId;
@@ -125,6 +126,11 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public InputAnnotations getInputAnnotations() {
         return source.getAnnotations();
+    }
+
+    @Override
+    public AccessPointStore getAccessPoints() {
+        return source.getAccessPoints();
     }
 
     @Override

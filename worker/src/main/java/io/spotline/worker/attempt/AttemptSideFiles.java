@@ -79,12 +79,10 @@ final class AttemptSideFiles {
                         _ -> {
                             SourceInput source =
                                     new SourceInput(
-                                            services.store(),
-                                            services.fetchContext().memory(),
-                                            job.getSourceReads(),
-                                            job.getDefinition().getCheckpointUri(),
-                                            List.of(),
-                                            0);
+                                            services,
+                                            job,
+                                            TaskSpec.getDefaultInstance(),
+                                            /* maxPrefetchBytes= */ 0);
                             copy.readFromStore(firstChunkIndex, endChunkIndex, source::openSource);
                             return copy;
                         });

@@ -1,5 +1,6 @@
 package io.spotline.worker.attempt;
 
+import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.division.AttemptDivider;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.protocol.message.FailureKind;
@@ -22,14 +23,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the input of a running attempt a second time, beside its slot, to prepare a split. Confined
- * to the worker loop.
+ * Reads the input of an attempt a second time, beside its slot: to find its access points, or to
+ * prepare a split. Confined to the worker loop.
  */
 final class InputScanner implements AttemptDivider.Host {
     private static final Logger LOG = LoggerFactory.getLogger(InputScanner.class);
@@ -41,6 +43,7 @@ final class InputScanner implements AttemptDivider.Host {
     private final TaskSpec spec;
     private final LoadedJob code;
     private final List<InputFetch> fetches;
+    private final SourceInput source;
 
     @FunctionalInterface
     private interface Scan<T> {
@@ -53,7 +56,9 @@ final class InputScanner implements AttemptDivider.Host {
             WorkerJob job,
             TaskSpec spec,
             LoadedJob code,
-            List<InputFetch> fetches) {
+            List<InputFetch> fetches,
+            SourceInput source) {
+        this.source = source;
         this.services = services;
         this.job = job;
         initialAbortCount = job.getAbortCount();
@@ -93,21 +98,51 @@ final class InputScanner implements AttemptDivider.Host {
                                         : 0));
     }
 
+    /**
+     * Finds the access points of the attempt's sequential split. The fetches must be complete, and
+     * be those of the attempt's extracts.
+     */
+    void scanSource(Cancellation cancellation, Consumer<Outcome<Boolean>> listener) {
+        int extractCount = fetches.size();
+        runScan(
+                cancellation,
+                environment ->
+                        () -> environment.runStep(() -> scanSource(environment, extractCount)),
+                listener);
+    }
+
+    private boolean scanSource(AttemptEnvironment environment, int extractCount)
+            throws TaskFailedException, IOException {
+        for (int index = 0; index < extractCount; index++) {
+            Objects.requireNonNull(source.getSpool())
+                    .addExtracts(environment.getInputSegments(index));
+        }
+        code.scanSource(spec, environment);
+        return true;
+    }
+
     @Override
     public void extractInputs(List<ReleasedRange> ranges, Consumer<List<ReleasedRange>> listener) {
         List<PositionRange> positions = ranges.stream().map(ReleasedRange::getRange).toList();
         List<Path> files = new ArrayList<>();
-        for (int count = job.countShuffleInputs(spec) * ranges.size(); count > 0; count--) {
+        SourceSpool spool = source.getSpool();
+        int inputCount = spool != null ? 1 : job.countShuffleInputs(spec);
+        for (int count = inputCount * ranges.size(); count > 0; count--) {
             files.add(partitions.allocateFile(PartitionId.fromKey(spec.getKey())));
         }
         this.<List<PartitionInfo>>runScan(
                 new Cancellation(),
                 environment ->
                         () ->
-                                environment.runStep(
-                                        () ->
-                                                code.extractInputs(
-                                                        spec, environment, positions, files)),
+                                spool != null
+                                        ? spool.writeExtracts(files)
+                                        : environment.runStep(
+                                                () ->
+                                                        code.extractInputs(
+                                                                spec,
+                                                                environment,
+                                                                positions,
+                                                                files)),
                 outcome -> {
                     List<ReleasedRange> result = ranges;
                     if (outcome instanceof Outcome.Succeeded<List<PartitionInfo>>(var extracts)
@@ -152,21 +187,13 @@ final class InputScanner implements AttemptDivider.Host {
             Cancellation cancellation, Scan<T> scan, Consumer<Outcome<T>> listener) {
         List<InputFetch> retained = fetches.stream().map(InputFetch::retainFetch).toList();
         job.addAttempt();
-        SourceInput source =
-                new SourceInput(
-                        services.store(),
-                        services.fetchContext().memory(),
-                        job.getSourceReads(),
-                        job.getDefinition().getCheckpointUri(),
-                        spec.getSplitsList(),
-                        /* maxPrefetchBytes= */ 0);
         AttemptEnvironment environment =
                 new AttemptEnvironment(
                         services,
                         job,
                         retained,
                         new AttemptSideFiles(services, job, spec),
-                        source,
+                        new SourceInput(source),
                         partitions.allocateFile(PartitionId.fromKey(spec.getKey())),
                         cancellation,
                         null,
@@ -175,7 +202,10 @@ final class InputScanner implements AttemptDivider.Host {
                 .startAction(
                         () -> {
                             Outcome<T> outcome =
-                                    Outcome.captureOutcome(scan.createStep(environment));
+                                    cancellation.runInterruptibly(
+                                            () ->
+                                                    Outcome.captureOutcome(
+                                                            scan.createStep(environment)));
                             job.postResult(
                                     () -> {
                                         retained.forEach(InputFetch::releaseFetch);

@@ -2,14 +2,19 @@ package io.spotline.worker.attempt;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.spotline.format.source.AccessPointStore;
 import io.spotline.format.source.InputAnnotations;
+import io.spotline.format.source.SequentialSplits;
 import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.TaskSpec;
 import io.spotline.storage.input.InputDigests;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.worker.job.SourceReadCounter;
+import io.spotline.worker.job.TaskServices;
+import io.spotline.worker.job.WorkerJob;
 import io.spotline.worker.shuffle.MemoryPool;
 import io.spotline.worker.store.StoreClient;
 import java.io.EOFException;
@@ -32,12 +37,17 @@ final class SourceInput {
     // A reader starts slightly before its split, and finishes the record that crosses the end.
     private static final int MARGIN_BYTES = 16 << 10;
     private static final int MARGIN_GROWTH_FACTOR = 16;
+    // A scan reads whole blocks of the spool, and the end of a mate's range is an estimate.
+    private static final int SPOOLED_MARGIN_BYTES = 128 << 10;
+    private static final int SPOOLED_MARGIN_GROWTH_FACTOR = 2;
     private static final int COPY_BUFFER_BYTES = 64 << 10;
 
     private final StoreClient store;
     private final MemoryPool memory;
     private final SourceReadCounter readCounter;
     private final String checkpointUri;
+    private final AccessPointStore accessPoints;
+    private final @Nullable SourceSpool spool;
     private final List<Prefetch> prefetches = new ArrayList<>();
     private final Queue<Prefetch> pendingPrefetches = new ConcurrentLinkedQueue<>();
     private final Queue<SourceStream> streams = new ConcurrentLinkedQueue<>();
@@ -50,17 +60,31 @@ final class SourceInput {
     private record Prefetch(ObjectInfo object, long startOffset, MemorySegment content) {}
 
     /** Reserves up to {@code maxPrefetchBytes}. The kernel already reads ahead in local files. */
-    SourceInput(
-            StoreClient store,
-            MemoryPool memory,
-            SourceReadCounter readCounter,
-            String checkpointUri,
-            List<InputSplit> splits,
-            long maxPrefetchBytes) {
-        this.store = store;
-        this.memory = memory;
-        this.readCounter = readCounter;
-        this.checkpointUri = checkpointUri;
+    SourceInput(TaskServices services, WorkerJob job, TaskSpec spec, long maxPrefetchBytes) {
+        store = services.store();
+        memory = services.fetchContext().memory();
+        readCounter = job.getSourceReads();
+        checkpointUri = job.getDefinition().getCheckpointUri();
+        accessPoints = new StoredAccessPoints(store, checkpointUri, spec.getKey().getStageIndex());
+        if (SequentialSplits.isSpooled(spec.getSplitsList())) {
+            spool = new SourceSpool(job.allocateScratchPath(), spec.getSplitsList());
+        } else {
+            spool = null;
+            reservePrefetches(spec.getSplitsList(), maxPrefetchBytes);
+        }
+    }
+
+    /** Creates the input of a second pass, which shares what {@code original} has on disk. */
+    SourceInput(SourceInput original) {
+        store = original.store;
+        memory = original.memory;
+        readCounter = original.readCounter;
+        checkpointUri = original.checkpointUri;
+        accessPoints = original.accessPoints;
+        spool = original.spool;
+    }
+
+    private void reservePrefetches(List<InputSplit> splits, long maxPrefetchBytes) {
         long availableBytes = maxPrefetchBytes;
         for (InputSplit split : splits) {
             long startOffset = Math.max(0, split.getStartOffset() - MARGIN_BYTES);
@@ -84,6 +108,18 @@ final class SourceInput {
 
     InputAnnotations getAnnotations() {
         return new StoredAnnotations(store, checkpointUri);
+    }
+
+    AccessPointStore getAccessPoints() {
+        return accessPoints;
+    }
+
+    @Nullable SourceSpool getSpool() {
+        return spool;
+    }
+
+    long getSpoolBytes() {
+        return spool == null ? 0 : spool.getByteCount();
     }
 
     int getPrefetchCount() {
@@ -124,6 +160,15 @@ final class SourceInput {
     }
 
     InputStream openSource(InputSplit split, long offset) {
+        if (spool == null) {
+            return openStream(split, offset, split.getEndOffset());
+        }
+        // The reader of a whole file needs only its header.
+        long endOffset = split.getRangeBytes() > 0 ? split.getEndOffset() : 0;
+        return spool.openStream(split, offset, start -> openStream(split, start, endOffset));
+    }
+
+    private InputStream openStream(InputSplit split, long offset, long expectedEndOffset) {
         ObjectInfo object = getObject(split);
         MemorySegment prefix = MemorySegment.NULL;
         for (Prefetch prefetch : prefetches) {
@@ -135,7 +180,7 @@ final class SourceInput {
             }
         }
         SourceStream stream =
-                new SourceStream(object, offset, Math.max(offset, split.getEndOffset()), prefix);
+                new SourceStream(object, offset, Math.max(offset, expectedEndOffset), prefix);
         streams.add(stream);
         return stream;
     }
@@ -165,9 +210,12 @@ final class SourceInput {
         List.copyOf(streams).forEach(SourceStream::close);
     }
 
-    void freeMemory() {
+    void releaseContent() {
         prefetches.forEach(prefetch -> memory.freeMemory(prefetch.content()));
         prefetches.clear();
+        if (spool != null) {
+            spool.close();
+        }
     }
 
     /** Serves the prefetched prefix, and opens the object only if the task reads beyond it. */
@@ -239,10 +287,13 @@ final class SourceInput {
                 }
                 if (remainder == null) {
                     // The store sends megabytes of an unbounded range before the reader closes it.
+                    long excessBytes = objectOffset - splitEndOffset;
                     long marginBytes =
-                            Math.max(
-                                    MARGIN_BYTES,
-                                    (objectOffset - splitEndOffset) * MARGIN_GROWTH_FACTOR);
+                            spool == null
+                                    ? Math.max(MARGIN_BYTES, excessBytes * MARGIN_GROWTH_FACTOR)
+                                    : Math.max(
+                                            SPOOLED_MARGIN_BYTES,
+                                            excessBytes * SPOOLED_MARGIN_GROWTH_FACTOR);
                     remainderEndOffset = Math.min(object.length(), splitEndOffset + marginBytes);
                     remainder = objects.openRange(object, objectOffset, remainderEndOffset);
                 }

@@ -5,10 +5,12 @@ import io.spotline.execution.division.AttemptDivider;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.plan.Positions;
 import io.spotline.plan.SideFileStages;
+import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.RunningTask;
@@ -49,6 +51,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,6 +89,9 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
     private final Cancellation cancellation = new Cancellation();
     private final List<InputFetch> fetches = new ArrayList<>();
 
+    /** The bytes of a sequential split from another attempt, until this one has scanned them. */
+    private final List<InputFetch> sourceFetches = new ArrayList<>();
+
     /** Null in a stage whose tasks are not divided. */
     private final @Nullable PieceExchange pieces;
 
@@ -99,6 +105,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
     private int pendingFetchCount;
     private int prefetchThreadCount;
     private boolean areInputsFetched;
+    private boolean needsScan;
     private long computeMicros;
     private final long leaseNanos = System.nanoTime();
     private long fetchMicros;
@@ -127,16 +134,11 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                 memory.getBudgetBytes()
                         / services.slots().getSlotCount()
                         / PREFETCHING_TASKS_PER_SLOT;
-        source =
-                new SourceInput(
-                        services.store(),
-                        memory,
-                        job.getSourceReads(),
-                        job.getDefinition().getCheckpointUri(),
-                        SideFileStages.isSource(job.getStages(spec), spec.getKey().getStageIndex())
-                                ? List.of()
-                                : spec.getSplitsList(),
-                        maxPrefetchBytes);
+        if (SideFileStages.isSource(job.getStages(spec), spec.getKey().getStageIndex())) {
+            maxPrefetchBytes = 0;
+        }
+        source = new SourceInput(services, job, spec, maxPrefetchBytes);
+        needsScan = SourceSplits.isSequential(spec.getSplitsList());
         pieces =
                 stage.getDivision() == DivisionKind.DIVISION_KIND_NONE
                                 || job.getDefinition().getVerifyDeterminism()
@@ -155,6 +157,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                         .setAttemptId(spec.getAttemptId())
                         .setKey(spec.getKey())
                         .setInputsFetched(areInputsFetched)
+                        .setIsScanned(!needsScan)
                         .setSlotMicros(
                                 phase == Phase.UPLOADING || slotStartNanos == 0
                                         ? computeMicros
@@ -181,15 +184,20 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
         }
         for (int index = 0; index < stage.getInputsCount(); index++) {
             fetches.add(
-                    index < spec.getExtractsCount()
+                    index < spec.getExtractsCount() && !stage.hasSource()
                             ? job.fetchPieces(
                                     spec.getKey(), spec.getExtracts(index), spec.getInputs(index))
                             : job.fetchInput(spec, index));
         }
+        if (stage.hasSource() && spec.getExtractsCount() > 0) {
+            InputRange onlyBucket = InputRange.newBuilder().setEndBucket(1).build();
+            sourceFetches.add(job.fetchPieces(spec.getKey(), spec.getExtracts(0), onlyBucket));
+        }
         pendingFetchCount =
                 fetches.size()
+                        + sourceFetches.size()
                         + sideFiles.fetchFiles(spec.getKey().getStageIndex(), this::finishFetch);
-        for (InputFetch fetch : List.copyOf(fetches)) {
+        for (InputFetch fetch : Stream.concat(fetches.stream(), sourceFetches.stream()).toList()) {
             fetch.addCompletionListener(() -> finishFetch(fetch.getFailure()));
         }
         job.loadJob(this::finishLoading);
@@ -224,10 +232,48 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
 
     private void finishLoading(Outcome<LoadedJob> outcome) {
         switch (outcome) {
-            case Outcome.Succeeded<LoadedJob>(LoadedJob code) -> loadedJob = code;
+            case Outcome.Succeeded<LoadedJob>(LoadedJob code) -> {
+                loadedJob = code;
+                startScan(code);
+            }
             case Outcome.Failed<LoadedJob>(TaskFailedException failure) -> failAttempt(failure);
         }
         queueIfReady();
+    }
+
+    /** The next task of the file waits for the scan, so it waits for no slot and no side input. */
+    private void startScan(LoadedJob code) {
+        if (!needsScan || phase != Phase.FETCHING) {
+            return;
+        }
+        InputScanner scanner = new InputScanner(services, job, spec, code, sourceFetches, source);
+        if (sourceFetches.isEmpty()) {
+            scanner.scanSource(cancellation, this::finishScan);
+            return;
+        }
+        InputFetch fetch = sourceFetches.getFirst();
+        fetch.addCompletionListener(
+                () -> {
+                    if (phase == Phase.FETCHING && fetch.getFailure() == null) {
+                        scanner.scanSource(cancellation, this::finishScan);
+                    }
+                });
+    }
+
+    private void finishScan(Outcome<Boolean> outcome) {
+        releaseSourceFetches();
+        if (outcome instanceof Outcome.Failed<Boolean>(TaskFailedException failure)) {
+            failAttempt(failure);
+        } else if (phase == Phase.FETCHING) {
+            needsScan = false;
+            job.reportEvent(WorkerEvent.newBuilder().setScannedAttemptId(spec.getAttemptId()));
+            queueIfReady();
+        }
+    }
+
+    private void releaseSourceFetches() {
+        sourceFetches.forEach(InputFetch::releaseFetch);
+        sourceFetches.clear();
     }
 
     private void queueIfReady() {
@@ -241,7 +287,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                     WorkerEvent.newBuilder().setInputsFetchedAttemptId(spec.getAttemptId()));
         }
         LoadedJob code = loadedJob;
-        if (code != null && prefetchThreadCount == 0) {
+        if (code != null && prefetchThreadCount == 0 && !needsScan) {
             phase = Phase.COMPUTING;
             fetchMicros = measureMicrosSinceLease();
             AttemptEnvironment environment =
@@ -258,7 +304,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
             if (pieces != null) {
                 divider =
                         new AttemptDivider(
-                                new InputScanner(services, job, spec, code, fetches),
+                                new InputScanner(services, job, spec, code, fetches, source),
                                 spec,
                                 stage,
                                 pieces.getGate());
@@ -537,7 +583,9 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
 
     @Override
     public LongSupplier createSizeProbe() {
-        long spillBytes = fetches.stream().mapToLong(InputFetch::getSpillBytesPerAttempt).sum();
+        long spillBytes =
+                source.getSpoolBytes()
+                        + fetches.stream().mapToLong(InputFetch::getSpillBytesPerAttempt).sum();
         AttemptEnvironment environment = computeEnvironment;
         return environment == null
                 ? () -> spillBytes
@@ -650,9 +698,10 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
         }
         fetches.forEach(InputFetch::releaseFetch);
         fetches.clear();
+        releaseSourceFetches();
         sideFiles.releaseEntries();
         if (prefetchThreadCount == 0) {
-            source.freeMemory();
+            source.releaseContent();
         }
     }
 }

@@ -1,0 +1,91 @@
+package io.spotline.format.source;
+
+import io.spotline.api.InputFormat;
+import io.spotline.api.MalformedRecordException;
+import io.spotline.api.SplitInputStream;
+import io.spotline.plan.SourceSplits;
+import io.spotline.protocol.message.AccessPoint;
+import io.spotline.protocol.message.ContentPosition;
+import io.spotline.protocol.message.ContentRange;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.storage.object.StorageUris;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds and opens the content of the splits that start at access points. */
+public final class SequentialSplits {
+    private SequentialSplits() {}
+
+    /**
+     * Returns whether an attempt keeps the bytes of {@code splits} on disk, and passes them on when
+     * it is divided. The kernel already keeps those of local files.
+     */
+    public static boolean isSpooled(List<InputSplit> splits) {
+        return SourceSplits.isSequential(splits)
+                && splits.stream().anyMatch(split -> StorageUris.isS3Uri(split.getUri()));
+    }
+
+    /**
+     * Returns the splits of a task as {@link SourceReader} reads them. A sequential split has its
+     * {@code content_range}, and is omitted if earlier splits have all records.
+     *
+     * @param progressListener runs often during a scan, and can throw to cancel it
+     * @throws MalformedRecordException if a scan finds corrupt compressed data
+     */
+    public static List<InputSplit> locateSplits(
+            List<InputSplit> splits,
+            InputFormat<?> format,
+            boolean allowsBadRecords,
+            SourceEnvironment environment,
+            Runnable progressListener)
+            throws IOException {
+        List<InputSplit> located = new ArrayList<>();
+        for (InputSplit split : splits) {
+            if (split.getRangeBytes() == 0) {
+                located.add(split);
+                continue;
+            }
+            AccessPointChain chain =
+                    new AccessPointChain(
+                            List.of(split),
+                            format,
+                            allowsBadRecords,
+                            new TrackingOpener(environment::openSource),
+                            environment.getAccessPoints(),
+                            progressListener);
+            AccessPoint start = chain.resolveAccessPoint(split.getStartOffset());
+            AccessPoint end = chain.resolveAccessPoint(split.getEndOffset());
+            if (start.getPositionsCount() > 0) {
+                located.add(addRange(split, 0, start, end));
+            }
+        }
+        return located;
+    }
+
+    private static InputSplit addRange(
+            InputSplit split, int fileIndex, AccessPoint start, AccessPoint end) {
+        ContentPosition first = start.getPositions(fileIndex);
+        ContentRange.Builder range =
+                ContentRange.newBuilder()
+                        .setStart(first)
+                        .setLength(
+                                end.getPositionsCount() == 0
+                                        ? Long.MAX_VALUE
+                                        : end.getPositions(fileIndex).getContentOffset()
+                                                - first.getContentOffset());
+        if (start.hasRecordIndex()) {
+            range.setRecordIndex(start.getRecordIndex());
+        }
+        return split.toBuilder().setContentRange(range).build();
+    }
+
+    static SplitInputStream openContent(InputSplit split, TrackingOpener opener)
+            throws IOException {
+        ContentPosition start = split.getContentRange().getStart();
+        return new DecodedContent(
+                ResumableDecoder.openDecoder(split, opener, start.getDecoder()),
+                start.getContentOffset(),
+                split.getContentRange().getLength());
+    }
+}

@@ -1,0 +1,120 @@
+package io.spotline.system;
+
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.system.jobs.LargeGzipJob;
+import io.spotline.testbed.store.FaultRule;
+import io.spotline.testsupport.Conditions;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** One gzip member of three ranges in the store. */
+class LargeGzipIT extends WorkerFaultFixture {
+    private static final String BUCKET_URI = "s3://" + LocalCluster.BUCKET_NAME + "/";
+    private static final String INPUT_URI = BUCKET_URI + "input/lines.gz";
+    private static final int LINE_COUNT = 5000;
+    private static final int RANGE_COUNT = 3;
+
+    private static byte[] input;
+
+    @BeforeAll
+    static void generateInput() throws IOException {
+        Random random = new Random(1);
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        try (GZIPOutputStream output =
+                new GZIPOutputStream(file) {
+                    {
+                        def.setStrategy(Deflater.HUFFMAN_ONLY);
+                    }
+                }) {
+            byte[] payload = new byte[10_200];
+            for (int index = 0; index < LINE_COUNT; index++) {
+                random.nextBytes(payload);
+                String line = index + "\t" + Base64.getEncoder().encodeToString(payload) + "\n";
+                output.write(line.getBytes(UTF_8));
+            }
+        }
+        input = file.toByteArray();
+    }
+
+    private String submitJob(byte[] content) throws Exception {
+        cluster.store.putBytes(INPUT_URI, content);
+        return cluster.submitJob(
+                LargeGzipJob.class, Map.of("input", INPUT_URI), TestCluster.OUTPUT_URI);
+    }
+
+    private List<ObjectInfo> listAccessPoints() throws Exception {
+        return cluster.store.listObjects(BUCKET_URI).stream()
+                .filter(object -> object.uri().contains("/access-points/"))
+                .toList();
+    }
+
+    @Test
+    void dividedRangesReadTheStoreOnce() throws Exception {
+        startCluster();
+        Files.createFile(getControlFile("slow"));
+        String jobId = submitJob(input);
+        cluster.awaitReport(jobId, "a range is divided", job -> job.getSplitCount() > 0);
+        Files.delete(getControlFile("slow"));
+
+        JobReport report = awaitNumbers(jobId, LINE_COUNT);
+
+        assertThat(report.getStages(0).getTaskCount()).isEqualTo(RANGE_COUNT);
+        assertThat(report.getReadSourceBytes()).isBetween(1.0 * input.length, 1.1 * input.length);
+        waitUntil("the access points are deleted", () -> listAccessPoints().isEmpty());
+    }
+
+    @Test
+    void newWorkersAndANewLeaderContinueDespiteACorruptAccessPoint() throws Exception {
+        startCluster();
+        Files.createFile(getControlFile("slow"));
+        cluster.storeFaults.addRule(
+                FaultRule.createRule("PUT", "/access-points/", FaultRule.Action.HOLD_BEFORE)
+                        .withSkip(RANGE_COUNT - 1)
+                        .withCount(Integer.MAX_VALUE));
+        String jobId = submitJob(input);
+        cluster.storeFaults.awaitHeldRequest(Conditions.TIMEOUT);
+
+        cluster.revokeLeader(TestCluster.listWorkerNames());
+        cluster.storeFaults.clearRules();
+        String uri = listAccessPoints().getFirst().uri();
+        byte[] accessPoint = cluster.store.readBytes(uri);
+        accessPoint[accessPoint.length / 2] ^= 1;
+        cluster.store.putBytes(uri, accessPoint);
+        Files.delete(getControlFile("slow"));
+        cluster.startWorkers();
+
+        awaitNumbers(jobId, LINE_COUNT);
+    }
+
+    @Test
+    void commitsNothingIfOnlyTheChecksumIsWrong() throws Exception {
+        startCluster();
+        byte[] corrupt = input.clone();
+        corrupt[corrupt.length - 8] ^= 1;
+
+        JobReport report = cluster.awaitState(submitJob(corrupt), JobStates.FAILED);
+
+        assertThat(report.getFailure().getMessage())
+                .isEqualTo(
+                        INPUT_URI
+                                + ": corrupt gzip member at byte offset 0: the CRC or length does"
+                                + " not match the data");
+        assertThat(cluster.store.findObject(TestCluster.OUTPUT_URI + "/_manifest.json")).isEmpty();
+    }
+}
