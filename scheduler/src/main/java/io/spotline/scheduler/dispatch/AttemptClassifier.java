@@ -72,6 +72,10 @@ public final class AttemptClassifier {
         return isStraggling(attempt) ? Status.STRAGGLING : Status.NORMAL;
     }
 
+    public boolean isNormal(Attempt attempt) {
+        return classifyAttempt(attempt) == Status.NORMAL;
+    }
+
     /** Returns whether a split is expected to relieve {@code attempt}, which has reported. */
     public boolean isWorthDividing(Attempt attempt) {
         return attempt.forecast.divisibleCount > 0
@@ -191,7 +195,12 @@ public final class AttemptClassifier {
         }
         long elapsedMicros = outbox.getNowMicros() - sinceMicros;
         if (stage.results.count == 0) {
-            return elapsedMicros > FIRST_TASK_HANGING_MICROS
+            // A duplicate of a reader that makes progress would read its input a second time.
+            long waitMicros =
+                    stage.sourceBytes > 0
+                            ? attempt.measureInactiveMicros(outbox.getNowMicros())
+                            : elapsedMicros;
+            return Math.min(waitMicros, elapsedMicros) > FIRST_TASK_HANGING_MICROS
                     && stage.attempts.stream()
                             .allMatch(
                                     other ->

@@ -118,6 +118,7 @@ public final class Divisions {
                     && attempts.lowerEnd(attempt, split.getRanges(0).getRange().getFirst())) {
                 JobReport.Builder counters = task.stage.job.counters;
                 counters.setSplitCount(counters.getSplitCount() + 1);
+                attempt.listDuplicates().forEach(attempts::cancelAttempt);
                 divideTask(task);
             }
             if (!split.getExtractsPending()) {

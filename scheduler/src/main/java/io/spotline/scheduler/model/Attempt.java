@@ -125,12 +125,18 @@ public final class Attempt {
     }
 
     public boolean hasDuplicate() {
+        return !listDuplicates().isEmpty();
+    }
+
+    /** Returns the other attempts that start at the same position. */
+    public List<Attempt> listDuplicates() {
         return wasDuplicated
-                && task.attempts.stream()
-                        .anyMatch(
+                ? task.attempts.stream()
+                        .filter(
                                 other ->
-                                        other != this
-                                                && other.range.getFirst() == range.getFirst());
+                                        other != this && other.range.getFirst() == range.getFirst())
+                        .toList()
+                : List.of();
     }
 
     public long getSlotMicros(long nowMicros) {

@@ -1,5 +1,6 @@
 package io.spotline.scheduler.splitting;
 
+import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.SplitRequest;
 import io.spotline.scheduler.dispatch.AttemptClassifier;
@@ -72,6 +73,14 @@ public final class AttemptSplitter {
     private static final long MIN_COUNT_AGE_MICROS = 100_000;
 
     private static final double COUNT_AGE_MICROS_PER_BYTE = 0.1;
+
+    /** A large input is counted after a fixed time, plus about four times the time of its count. */
+    private static final double LARGE_COUNT_AGE_MICROS = 10_000_000;
+
+    private static final double LARGE_COUNT_AGE_MICROS_PER_BYTE = 0.01;
+
+    /** That time is longer without idle slots, and shorter if the count does not use the store. */
+    private static final double LARGE_COUNT_AGE_FACTOR = 10;
 
     /**
      * Earlier estimates can be ten times too long, because the attempt shares a core with fetches.
@@ -174,6 +183,7 @@ public final class AttemptSplitter {
                     scanStage(
                             stage,
                             job.getPriority() <= backlogPriority
+                                    || !stage.lineage.scanWaitingIndexes.isEmpty()
                                     || (stage.demand.isHeavy()
                                             && !stage.lineage.runnableRanks.isEmpty()),
                             stage.isCompleted() ? rebuilds : firstRuns,
@@ -257,7 +267,9 @@ public final class AttemptSplitter {
                                     SlotForecast.estimateRemainingMicros(attempt, nowMicros)
                                             + estimateQueuedMicros(attempt)));
                 }
-            } else if (classifier.isWorthDividing(attempt) && forecast.endMicros > nowMicros) {
+            } else if (classifier.isWorthDividing(attempt)
+                    && forecast.endMicros > nowMicros
+                    && leadsDuplicates(attempt)) {
                 if (protectProgress(attempt)) {
                     requests.add(forecast);
                 } else if (!hasBacklog) {
@@ -293,8 +305,28 @@ public final class AttemptSplitter {
                 && !attempt.isAwaitingPieces
                 && !task.isIndivisible
                 && !(task.failures != null && task.failures.needsIsolation)
-                && !attempt.hasDuplicate()
                 && (task.stage.readsOnlyExtracts() || !task.stage.inputEdges.blocksTask(task));
+    }
+
+    /**
+     * A split cancels the duplicates of {@code attempt}, so none of them may be a better choice.
+     */
+    private boolean leadsDuplicates(Attempt attempt) {
+        List<Attempt> duplicates = attempt.listDuplicates();
+        return duplicates.isEmpty()
+                || (isOnSchedule(attempt)
+                        && duplicates.stream()
+                                .noneMatch(
+                                        other ->
+                                                isOnSchedule(other)
+                                                        && other.forecast.endMicros
+                                                                < attempt.forecast.endMicros));
+    }
+
+    private boolean isOnSchedule(Attempt attempt) {
+        return attempt.forecast.isKnown()
+                && !attempt.worker.isDraining
+                && classifier.isNormal(attempt);
     }
 
     /** Returns whether the attempt is about to report its progress. */
@@ -310,7 +342,7 @@ public final class AttemptSplitter {
                                 (hasBacklog
                                         ? PiecePolicy.MIN_PROTECTED_MICROS / 4
                                         : MIN_COUNT_AGE_MICROS),
-                        COUNT_AGE_MICROS_PER_BYTE * task.stage.inputEdges.estimateTaskBytes(task));
+                        computeCountAgeMicros(task, hasBacklog));
         if (attempt.hasStarted
                 && (!hasBacklog || task.stage.job.policy.makesCopies())
                 && outbox.getNowMicros() - attempt.startMicros
@@ -319,6 +351,19 @@ public final class AttemptSplitter {
         }
         return attempt.forecast.unansweredCount == 0
                 && minAgeMicros < task.stage.results.forecastTaskMicros;
+    }
+
+    private static double computeCountAgeMicros(Task task, boolean hasBacklog) {
+        double inputBytes = task.stage.inputEdges.estimateTaskBytes(task);
+        double fixedMicros = LARGE_COUNT_AGE_MICROS * (hasBacklog ? LARGE_COUNT_AGE_FACTOR : 1);
+        if (task.stage.plan.hasSource()
+                && SourceSplits.isSequential(
+                        task.stage.plan.getSource().getTasks(task.index).getSplitsList())) {
+            fixedMicros /= LARGE_COUNT_AGE_FACTOR;
+        }
+        return Math.min(
+                COUNT_AGE_MICROS_PER_BYTE * inputBytes,
+                fixedMicros + LARGE_COUNT_AGE_MICROS_PER_BYTE * inputBytes);
     }
 
     /** A head keeps its results in memory, so the rest of a long one moves to pieces. */
