@@ -96,7 +96,7 @@ class ClockSkewTest {
         group.startAllMembers();
     }
 
-    private static String endRetainingJob(TestGroup group, String outputPath) throws Exception {
+    static String endRetainingJob(TestGroup group, String outputPath) throws Exception {
         SubmitRequest.Builder request = group.createRequest(outputPath);
         request.getOptionsBuilder().setRetentionSeconds(3600);
         StageGraph.Builder graph = request.getGraphBuilder();

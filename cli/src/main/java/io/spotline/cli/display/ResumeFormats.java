@@ -37,6 +37,9 @@ public final class ResumeFormats {
     }
 
     static String formatRetention(JobReport report) {
+        if (!report.getRetentionRefusal().isEmpty()) {
+            return "the job retains no data, because " + report.getRetentionRefusal() + "\n";
+        }
         return report.getRetainedUntilEpochSeconds() == 0
                 ? ""
                 : "the job retains its data until %s; to reuse it, add --resume %s\n"

@@ -20,28 +20,16 @@ import java.util.stream.IntStream;
 public final class RetentionService {
     private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(500);
 
-    /** Every snapshot and full entry of the decision log holds the retained stages' digests. */
-    private static final int MAX_JOB_COUNT = 100;
-
-    private static final long MAX_METADATA_BYTES = 128 << 20;
-
     private RetentionService() {}
 
-    /** Releases expired data, and the oldest beyond the limits, until the thread is interrupted. */
+    /** Releases expired data until the thread is interrupted. */
     public static void runExpiry(Tenure leader) throws IOException, InterruptedException {
         while (true) {
-            int jobCount = 0;
-            long metadataBytes = 0;
-            for (MetadataRecord end : leader.getState().listRetainingEnds().reversed()) {
-                metadataBytes += end.getRetainedData().getSerializedSize();
+
+            for (MetadataRecord end : leader.getState().listRetainingEnds()) {
+
                 if (leader.getClock().isRetentionExpired(end)) {
                     releaseData(leader, end.getJobId(), "the retained data has expired");
-                } else if (++jobCount > MAX_JOB_COUNT
-                        || (jobCount > 1 && metadataBytes > MAX_METADATA_BYTES)) {
-                    releaseData(
-                            leader,
-                            end.getJobId(),
-                            "the retained data is deleted, because later jobs retain too much");
                 }
             }
             Thread.sleep(EXPIRY_INTERVAL);

@@ -328,8 +328,10 @@ final class JobReporter {
                     + record.getJobSubmitted().getDefinition().getOutputUri();
         }
         JobReport report = record.getJobEnded();
-        return report.hasFailure()
-                ? report.getState() + ": " + report.getFailure().getMessage()
-                : report.getState();
+        return report.getState()
+                + (report.hasFailure() ? ": " + report.getFailure().getMessage() : "")
+                + (report.getRetentionRefusal().isEmpty()
+                        ? ""
+                        : "; it retains no data, because " + report.getRetentionRefusal());
     }
 }

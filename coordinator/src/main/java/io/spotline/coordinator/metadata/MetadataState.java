@@ -132,7 +132,9 @@ public final class MetadataState {
             recordsBySequence.put(added.getSequence(), added);
             return;
         }
-        RetainedJob job = jobsById.computeIfAbsent(jobId, _ -> new RetainedJob(recordsBySequence));
+        RetainedJob job =
+                jobsById.computeIfAbsent(
+                        jobId, _ -> new RetainedJob(recordsBySequence, this::listRetainingEnds));
         job.addRecord(added);
         if (record.hasJobSubmitted()) {
             JobSubmitted submission = record.getJobSubmitted();

@@ -8,6 +8,7 @@ import io.spotline.protocol.message.JobUpgraded;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.PublicationState;
+import io.spotline.protocol.message.RetainedData;
 import io.spotline.protocol.message.StageReport;
 import io.spotline.protocol.message.StateRecord;
 import java.util.ArrayDeque;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The acceptance and supersede rules for the records of one job. */
@@ -41,13 +43,17 @@ final class RetainedJob {
             Set.of(RecordCase.ACCOUNTING, RecordCase.OUTPUT_MARKED);
 
     private final NavigableMap<Long, StateRecord> recordsBySequence;
+    private final Supplier<List<MetadataRecord>> listRetainingEnds;
     private final NavigableSet<Long> sequences = new TreeSet<>();
     private final Map<Slot, Long> sequencesBySlot = new HashMap<>();
     private final Deque<Long> logSequences = new ArrayDeque<>();
     private boolean isCleaned;
 
     /** The job adds its records to {@code recordsBySequence}, which all jobs share. */
-    RetainedJob(NavigableMap<Long, StateRecord> recordsBySequence) {
+    RetainedJob(
+            NavigableMap<Long, StateRecord> recordsBySequence,
+            Supplier<List<MetadataRecord>> listRetainingEnds) {
+        this.listRetainingEnds = listRetainingEnds;
         this.recordsBySequence = recordsBySequence;
     }
 
@@ -206,21 +212,34 @@ final class RetainedJob {
         recordsBySequence.put(first.getSequence(), first.build());
     }
 
-    /** A replayed end has its data already, and lacks the records that it was built from. */
+    /**
+     * A replayed end has its data or its refusal already, and lacks the records that it was built
+     * from.
+     */
     private StateRecord addRetainedData(StateRecord end) {
-        if (end.getRecord().hasRetainedData() || sequences.isEmpty()) {
+        if (end.getRecord().getJobEnded().getRetainedUntilEpochSeconds() > 0
+                || !end.getRecord().getJobEnded().getRetentionRefusal().isEmpty()
+                || sequences.isEmpty()) {
             return end;
         }
         StateRecord.Builder result = end.toBuilder();
         RetainedDataBuilder.buildData(createMetadata().records(), end.getRecord())
-                .ifPresent(
-                        data ->
-                                result.getRecordBuilder()
-                                        .setRetainedData(data)
-                                        .getJobEndedBuilder()
-                                        .setRetainedUntilEpochSeconds(
-                                                data.getExpiryMicros() / 1e6));
+                .ifPresent(data -> retainOrRefuse(data, result.getRecordBuilder()));
         return result.build();
+    }
+
+    private void retainOrRefuse(RetainedData data, MetadataRecord.Builder end) {
+        Optional<String> refusal =
+                getSubmission().getGraph().getPlanVersion() < RetentionLimits.MIN_PLAN_VERSION
+                        ? Optional.empty()
+                        : RetentionLimits.findRefusal(data, listRetainingEnds.get());
+        if (refusal.isPresent()) {
+            end.getJobEndedBuilder().setRetentionRefusal(refusal.get());
+        } else {
+            end.setRetainedData(data)
+                    .getJobEndedBuilder()
+                    .setRetainedUntilEpochSeconds(data.getExpiryMicros() / 1e6);
+        }
     }
 
     private void updateRetainingEnd(Consumer<MetadataRecord.Builder> update) {

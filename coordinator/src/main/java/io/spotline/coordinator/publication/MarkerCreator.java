@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Creates a job's {@link OutputMarker} only on the volume that the job has used so far. */
-final class MarkerCreator {
+public final class MarkerCreator {
     private static final double ROUNDING_TOLERANCE_SECONDS = 0.001;
 
     private MarkerCreator() {}
@@ -51,8 +51,7 @@ final class MarkerCreator {
         // Releases before 0.4.0 wrote parts without a marker.
         if (!metadata.getSubmission().getJobSubmitted().getHasOutputMarker()
                 && !marker.hasAttemptsDirectory()
-                && (hasCompletedSink(metadata)
-                        || hasSucceededSinkTask(metadata)
+                && (hasWrittenParts(metadata)
                         || mounts.findBareMountPoint(StorageUris.getPath(job.getOutputUri()))
                                 .isPresent())) {
             marker.verifyMarker();
@@ -71,6 +70,14 @@ final class MarkerCreator {
                 marker.verifyMarker();
             }
         }
+    }
+
+    /** Returns whether the records of an unfinished job prove that a sink's task has succeeded. */
+    public static boolean hasWrittenParts(JobMetadata metadata) {
+        return metadata.records().stream()
+                        .anyMatch(committed -> committed.getJobUpgraded().getHasWrittenParts())
+                || hasCompletedSink(metadata)
+                || hasSucceededSinkTask(metadata);
     }
 
     /**

@@ -124,6 +124,9 @@ public final class ResumptionPlanner {
         if (report.getRetainedUntilEpochSeconds() > 0) {
             return "its data has expired or was deleted";
         }
+        if (!report.getRetentionRefusal().isEmpty()) {
+            return "it retained no data, because " + report.getRetentionRefusal();
+        }
         if (report.getFailure().getIsStaleReuse()) {
             return "it reused a stale stage; resume job " + report.getResumedJobId() + " instead";
         }

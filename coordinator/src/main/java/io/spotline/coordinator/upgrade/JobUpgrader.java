@@ -3,6 +3,7 @@ package io.spotline.coordinator.upgrade;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.RecordRelocator;
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.publication.MarkerCreator;
 import io.spotline.coordinator.submission.JarRepository;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.JobSubmitted;
@@ -37,7 +38,10 @@ public final class JobUpgrader {
                         .anyMatch(kind -> job.findRecord(kind).isPresent())) {
             return Optional.empty();
         }
-        return Optional.of(createUpgrade(new EarlierJob(submission, scanJar(job))));
+        return Optional.of(
+                createUpgrade(new EarlierJob(submission, scanJar(job))).toBuilder()
+                        .setHasWrittenParts(MarkerCreator.hasWrittenParts(job))
+                        .build());
     }
 
     static JobUpgraded createUpgrade(EarlierJob job) {

@@ -32,6 +32,7 @@ function createAlerts(job) {
     job.resumed_job_id &&
       `This job resumes job ${job.resumed_job_id}, and reuses ${formatCountedNoun(job.stages.filter((stage) => stage.reused).length, "stage")} ` +
         `with ${formatDuration(job.reused_compute_seconds)} of compute time.`,
+    job.retention_refusal && `The job retained no data, because ${job.retention_refusal}.`,
     job.retained_until_epoch_seconds > 0 &&
       `At its end, the job retained its data until ${formatTime(job.retained_until_epoch_seconds)} at the latest. ` +
         `While "spotline retained list" shows it, --resume ${job.job_id} reuses it.`,

@@ -37,6 +37,8 @@ class RetainedDataTest {
     /** The state after each record, as a member or the decision log can have it. */
     private final List<StateImage> images = new ArrayList<>();
 
+    private boolean isRecordingImages = true;
+
     @Test
     void ignoresWhetherALocalInputWasHashed() {
         assertThat(haveEqualInputs("version/1/5", "version/1/5/0123456789abcdef")).isTrue();
@@ -80,6 +82,53 @@ class RetainedDataTest {
                 .containsExactly(12L);
         assertThat(data.getStages(3).hasResult()).isFalse();
         assertThat(data.getSavingStageIndexesList()).containsExactly(2);
+    }
+
+    @Test
+    void refusesToRetainAJobBeyondTheLimit() {
+        long lastJobId = RetentionLimits.MAX_JOB_COUNT + 1;
+        isRecordingImages = false;
+        for (long jobId = 1; jobId < lastJobId; jobId++) {
+            failJob(jobId);
+        }
+        isRecordingImages = true;
+
+        failJob(lastJobId);
+
+        assertThat(state.listRetainingEnds()).hasSize(RetentionLimits.MAX_JOB_COUNT);
+        assertThat(state.isDataInUse(1)).isTrue();
+        JobReport report =
+                state.findJob(lastJobId)
+                        .orElseThrow()
+                        .findRecord(MetadataRecord.RecordCase.JOB_ENDED)
+                        .orElseThrow()
+                        .getJobEnded();
+        assertThat(report.getRetainedUntilEpochSeconds()).isZero();
+        assertThat(report.getRetentionRefusal()).contains("1000 retaining jobs");
+        releaseData(2);
+        failJob(lastJobId + 1);
+        assertThat(state.isDataInUse(lastJobId + 1)).isTrue();
+        checkReplays();
+    }
+
+    @Test
+    void limitsTheBytesOfAllButTheOnlyJob() {
+        RetainedData large =
+                RetainedData.newBuilder()
+                        .setCheckpointUri("a".repeat(RetentionLimits.MAX_METADATA_BYTES))
+                        .build();
+
+        assertThat(RetentionLimits.findRefusal(large, List.of())).isEmpty();
+        assertThat(
+                        RetentionLimits.findRefusal(
+                                RetainedData.getDefaultInstance(),
+                                List.of(
+                                        MetadataRecord.newBuilder()
+                                                .setRetainedData(large)
+                                                .build())))
+                .get()
+                .asString()
+                .contains("128 MiB");
     }
 
     @Test
@@ -192,6 +241,7 @@ class RetainedDataTest {
         JobSubmitted.Builder submission = JobSubmitted.newBuilder();
         submission.getDefinitionBuilder().setJobId(jobId).setOutputUri("s3://b/" + jobId);
         submission.getOptionsBuilder().setRetentionSeconds(60);
+        submission.getGraphBuilder().setPlanVersion(RetentionLimits.MIN_PLAN_VERSION);
         for (int index = 0; index < 4; index++) {
             Stage.Builder stage =
                     submission
@@ -230,7 +280,9 @@ class RetainedDataTest {
         RecordOutcome outcome =
                 state.applyCommand(StateCommand.newBuilder().addRecords(proposal).build())
                         .getOutcomes(0);
-        images.add(state.createImage(0));
+        if (isRecordingImages) {
+            images.add(state.createImage(0));
+        }
         return outcome;
     }
 }

@@ -144,6 +144,21 @@ class MarkerCreatorTest {
         assertThat(new OutputMarker(getOutputUri(), JOB_ID).isVolumeMarked()).isTrue();
     }
 
+    @Test
+    void requiresTheVolumeOfARestartedJobThatHadWrittenParts() throws IOException {
+        Files.createDirectory(directory.resolve("volume"));
+        StateRecord.Builder restart = StateRecord.newBuilder();
+        restart.getJobUpgradedBuilder().addRestartReasons("reason").setHasWrittenParts(true);
+
+        assertThatThrownBy(
+                        () ->
+                                MarkerCreator.createMarker(
+                                        new JobMetadata(
+                                                List.of(createSubmission(), restart.build()))))
+                .isInstanceOf(IOException.class);
+        assertThat(directory.resolve("volume")).isEmptyDirectory();
+    }
+
     /** The roots of all volumes of one type have the same inode number. */
     @Test
     void mountPointHasNoIdentity() throws IOException {
