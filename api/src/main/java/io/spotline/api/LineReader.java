@@ -22,7 +22,7 @@ import java.util.OptionalLong;
  * }
  */
 public final class LineReader implements Closeable {
-    /** The length of the longest accepted line, including its terminator. */
+    /** The length of the longest line that is accepted by default, including its terminator. */
     public static final int MAX_LINE_BYTES = 64 << 20;
 
     private static final int INITIAL_BUFFER_BYTES = 64 << 10;
@@ -45,6 +45,7 @@ public final class LineReader implements Closeable {
     private long lineNumber;
     private long splitLength;
     private boolean isFileStartChecked;
+    private int maxLineBytes = MAX_LINE_BYTES;
 
     private LineReader(FileSplit split, boolean acceptsNul) throws IOException {
         this.split = split;
@@ -94,6 +95,11 @@ public final class LineReader implements Closeable {
                 split.isFirst() ? new LineReader(split, /* acceptsNul= */ true) : open(split);
         reader.isFileStartChecked = true;
         return reader;
+    }
+
+    /** Raises the limit on a line to {@code byteCount}, but not above 1 GiB. */
+    public void allowLineBytes(long byteCount) {
+        maxLineBytes = Math.clamp(byteCount, maxLineBytes, 1 << 30);
     }
 
     /** Advances to the next line if it belongs to the split, and returns whether it did. */
@@ -388,12 +394,12 @@ public final class LineReader implements Closeable {
             position = 0;
         }
         if (limit == buffer.length) {
-            if (limit >= MAX_LINE_BYTES) {
+            if (limit >= maxLineBytes) {
                 lineNumber++;
                 lineOffset = bufferOffset;
-                throw createException("the line exceeds the limit of " + MAX_LINE_BYTES + " bytes");
+                throw createException("the line exceeds the limit of " + maxLineBytes + " bytes");
             }
-            buffer = Arrays.copyOf(buffer, 2 * limit);
+            buffer = Arrays.copyOf(buffer, Math.min(2 * limit, maxLineBytes));
         }
         int byteCount = input.read(buffer, limit, buffer.length - limit);
         splitLength = input.getSplitLength();

@@ -3,7 +3,7 @@ package io.spotline.genomics;
 import com.fulcrumgenomics.jlibdeflate.LibdeflateDecompressor;
 import com.fulcrumgenomics.jlibdeflate.LibdeflateException;
 import io.spotline.api.ByteArrays;
-import io.spotline.api.LineReader;
+import io.spotline.api.MalformedRecordException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +18,8 @@ final class BgzfReader extends InputStream {
     static final int BLOCK_SHIFT = 16;
 
     private static final int MAX_BLOCK_BYTES = 1 << BLOCK_SHIFT;
+    // The largest limit of LineReader, which then applies the file's own.
+    private static final int MAX_LINE_BYTES = 1 << 30;
     private static final int HEADER_BYTES = 18;
 
     private final IndexedFile file;
@@ -62,7 +64,10 @@ final class BgzfReader extends InputStream {
     /** Returns the next line, with a line feed. */
     byte[] readLine() throws IOException {
         ByteArrayOutputStream line = new ByteArrayOutputStream(0);
-        while (hasNextByte() && line.size() <= LineReader.MAX_LINE_BYTES) {
+        while (hasNextByte()) {
+            if (line.size() > MAX_LINE_BYTES) {
+                throw new MalformedRecordException("a line exceeds " + MAX_LINE_BYTES + " bytes");
+            }
             int end = ByteArrays.findByte(content, position, limit, (byte) '\n');
             int nextPosition = Math.min(end + 1, limit);
             line.write(content, position, nextPosition - position);

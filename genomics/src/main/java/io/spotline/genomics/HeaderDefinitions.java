@@ -178,6 +178,8 @@ final class HeaderDefinitions {
      */
     private void readDefinitions(String name) {
         try (LineReader lines = LineReader.open(split.getWholeFile())) {
+            // The splits of the lines enforce their limit.
+            lines.allowLineBytes(Long.MAX_VALUE);
             boolean isInFirstHeader = true;
             while (lines.readNonBlankLine()) {
                 if (isHeaderLine.test(lines)) {

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A format of one tab-separated record per line, among header lines that are skipped. */
 abstract class TabularFormat<T> implements InputFormat<T> {
+    // Raises the limit on a line only for a VCF file of over 30,000 samples.
+    private static final long MAX_BYTES_PER_COLUMN = 2 << 10;
+
     private final Class<T> recordType;
     private final int maxFieldCount;
 
@@ -61,6 +64,7 @@ abstract class TabularFormat<T> implements InputFormat<T> {
             Emitter<T> output)
             throws IOException {
         try (LineReader lines = LineReader.open(split)) {
+            lines.allowLineBytes(MAX_BYTES_PER_COLUMN * minCount);
             TabFields fields = new TabFields(lines);
             boolean ownsHeader = split.isFirst();
             while (lines.readNonBlankLine()) {

@@ -160,6 +160,28 @@ class RegionReadsTest extends GenomicFilesFixture {
     }
 
     @Test
+    void readsLineOfABiobank() throws Exception {
+        runScript(
+                """
+                awk 'BEGIN {
+                    printf "##fileformat=VCFv4.2\\n#CHROM\\tPOS\\tID\\tREF\\tALT\\tQUAL\\tFILTER\\tINFO\\tFORMAT"
+                    for (i = 0; i < 490000; i++) printf "\\ts%d", i
+                    printf "\\nc\\t5\\t.\\tA\\tC\\t.\\t.\\t.\\tGT:PL"
+                    for (i = 0; i < 490000; i++) printf "\\t0/1:%0140d", i
+                    print ""
+                }' | bgzip -l 1 >a.vcf.gz
+                tabix a.vcf.gz
+                """);
+
+        assertThat(
+                        readLines(
+                                "a.vcf.gz",
+                                _ -> new VcfFormat().selectRegions(Regions.parseRegions("c:5-5")),
+                                record -> String.valueOf(record.samples().size())))
+                .isEqualTo("490000\n");
+    }
+
+    @Test
     void readsOnlyTheBlocksOfItsRegions() throws Exception {
         String expectedText = runScript("samtools view sorted.bam chr1:1,001-2,000");
         runScript(

@@ -1,5 +1,7 @@
 package io.spotline.format.source;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.spotline.api.BinarySignatures;
 import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
@@ -20,7 +22,11 @@ import java.util.stream.IntStream;
  * scalars.
  */
 public final class TsvFormat<T> implements InputFormat<T> {
+    private static final String COMMENT_ADVICE =
+            "; to skip such lines, pass TsvOptions.DEFAULT.withCommentPrefix(\"#\")";
+
     private final Class<T> type;
+    private final byte[] commentPrefix;
     private final RowParser<T> parser;
     private final boolean hasHeader;
     private final TsvOptions options;
@@ -35,6 +41,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
         this.parser = new RowParser<>(type);
         this.hasHeader = hasHeader;
         this.options = options;
+        commentPrefix = options.commentPrefix().orElse("").getBytes(US_ASCII);
     }
 
     /** Reads files whose first line is a header; columns map to components by name. */
@@ -89,7 +96,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
                     break;
                 }
                 boolean hasOnlyTabs = lines.getLength() == fieldCount - 1;
-                if (skipsEmptyRows && hasOnlyTabs) {
+                if ((skipsEmptyRows && hasOnlyTabs) || isComment(lines)) {
                     continue;
                 }
                 written.rejectAmbiguousPeriods(fields);
@@ -97,8 +104,12 @@ public final class TsvFormat<T> implements InputFormat<T> {
                 try {
                     if (fieldCount != columnNames.size()) {
                         throw lines.createException(
-                                "found %d tab-separated columns, expected %d: %.500s"
-                                        .formatted(fieldCount, columnNames.size(), columnNames));
+                                "found %d tab-separated columns, expected %d: %.500s%s"
+                                        .formatted(
+                                                fieldCount,
+                                                columnNames.size(),
+                                                columnNames,
+                                                lines.startsWith('#') ? COMMENT_ADVICE : ""));
                     }
                     if (!hasLiteralQuotes) {
                         rejectQuotedFields(fields, fieldIndexes);
@@ -111,6 +122,19 @@ public final class TsvFormat<T> implements InputFormat<T> {
                 output.emit(record);
             }
         }
+    }
+
+    private boolean isComment(LineReader lines) {
+        int start = lines.getStart();
+        return commentPrefix.length > 0
+                && lines.getLength() >= commentPrefix.length
+                && Arrays.equals(
+                        lines.getBuffer(),
+                        start,
+                        start + commentPrefix.length,
+                        commentPrefix,
+                        0,
+                        commentPrefix.length);
     }
 
     /** Returns the number of fields, or 0 at the end of the split. */
@@ -171,8 +195,17 @@ public final class TsvFormat<T> implements InputFormat<T> {
     }
 
     /** Returns no names for a file that is empty or has only blank lines. */
-    private static List<String> readHeader(LineReader lines) throws IOException {
-        if (!lines.readLine() || lines.isBlank()) {
+    private List<String> readHeader(LineReader lines) throws IOException {
+        boolean hasLine = lines.readLine();
+        while (hasLine && isComment(lines)) {
+            hasLine = lines.readLine();
+            if (!hasLine && lines.readContinuationLine()) {
+                // The split that has the header would take it for a row.
+                throw lines.createException(
+                        "the comments before the header exceed the first split");
+            }
+        }
+        if (!hasLine || lines.isBlank()) {
             while (lines.readContinuationLine()) {
                 if (!lines.isBlank()) {
                     throw new MalformedRecordException(
