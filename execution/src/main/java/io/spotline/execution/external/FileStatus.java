@@ -84,7 +84,7 @@ public record FileStatus(
         return Objects.requireNonNull(values.get(name));
     }
 
-    boolean isSettled() {
+    public boolean isSettled() {
         return Duration.between(changeTime, Instant.now()).abs().compareTo(getTick()) > 0;
     }
 

@@ -65,6 +65,11 @@ final class AccessRecorder {
     private final Map<Path, FileStatus> statusesByExaminedFile = new HashMap<>();
     private final TimeUses timeUses = new TimeUses();
     private final Set<Path> recordedDirectories = new HashSet<>();
+    private final Map<Path, FileStatus> statusesByRecordedEntry = new HashMap<>();
+
+    /** The statuses that have been read during the current stop. */
+    private final Map<Path, FileStatus> currentStatuses = new HashMap<>();
+
     private final Set<Path> modifiedFiles = new HashSet<>();
     private final Set<String> ownPids = new HashSet<>();
     private final Set<String> examinedPids = new HashSet<>();
@@ -95,7 +100,8 @@ final class AccessRecorder {
         return obstruction;
     }
 
-    void addProcess(int pid) {
+    void beginStop(int pid) {
+        currentStatuses.clear();
         ownPids.add(Integer.toString(pid));
     }
 
@@ -121,8 +127,7 @@ final class AccessRecorder {
         Path file = recordLookup(pid, path, followsLink);
         if (file != null) {
             timeUses.addExamination(pid, file);
-            recordVersion(
-                    statusesByExaminedFile, file, FileStatus.readStatus(file, NOFOLLOW_LINKS));
+            recordVersion(statusesByExaminedFile, file, readStatus(file));
         }
     }
 
@@ -159,12 +164,12 @@ final class AccessRecorder {
         } else if (isBytecode || scope.isExternal(file)) {
             timeUses.addRead(pid, file);
             recordEntry(file);
-            FileStatus status = FileStatus.readStatus(file);
+            FileStatus status = readStatus(file);
             if (status.isRegularFile()) {
                 recordVersion(
                         statusesByReadFile,
                         file,
-                        statusesByReadFile.containsKey(file)
+                        status.isSettled() || statusesByReadFile.containsKey(file)
                                 ? status
                                 : FileStatus.readSettledStatus(file));
             } else if (status.exists() && !status.isDirectory()) {
@@ -248,7 +253,7 @@ final class AccessRecorder {
         };
     }
 
-    private void recordFailedWrite(Path file) {
+    private void recordFailedWrite(Path file) throws IOException {
         recordEntry(file);
         recordDigest(DEPENDENCY_KIND_PERMISSIONS, file);
         recordDigest(
@@ -267,8 +272,20 @@ final class AccessRecorder {
                 };
     }
 
-    private void recordEntry(Path file) {
-        recordDigest(DEPENDENCY_KIND_ENTRY, file);
+    private void recordEntry(Path file) throws IOException {
+        FileStatus status = readStatus(file);
+        if (!status.equals(statusesByRecordedEntry.put(file, status))) {
+            recordDigest(DEPENDENCY_KIND_ENTRY, file);
+        }
+    }
+
+    private FileStatus readStatus(Path path) throws IOException {
+        FileStatus status = currentStatuses.get(path);
+        if (status == null) {
+            status = FileStatus.readStatus(path, NOFOLLOW_LINKS);
+            currentStatuses.put(path, status);
+        }
+        return status;
     }
 
     private void recordDigest(DependencyKind kind, Path file) {
@@ -305,7 +322,7 @@ final class AccessRecorder {
                 continue;
             }
             Path localPath = findInSandbox(pid, current);
-            FileStatus status = FileStatus.readStatus(localPath, NOFOLLOW_LINKS);
+            FileStatus status = readStatus(localPath);
             if (names.isEmpty() && !status.isSymbolicLink()) {
                 break;
             }

@@ -48,7 +48,9 @@ public final class CommandObserver {
     /** Records that this JVM reads {@code file} on the command's behalf. */
     public void recordRead(Path file) throws IOException {
         synchronized (recorder) {
-            recorder.recordRead((int) ProcessHandle.current().pid(), file.toAbsolutePath());
+            int pid = (int) ProcessHandle.current().pid();
+            recorder.beginStop(pid);
+            recorder.recordRead(pid, file.toAbsolutePath());
         }
     }
 

@@ -50,7 +50,7 @@ final class Tracer implements ProcessTracer {
         boolean isSignal = event == 0 && signal != Ptrace.SYSCALL_STOP_SIGNAL;
         synchronized (recorder) {
             try {
-                recorder.addProcess(pid);
+                recorder.beginStop(pid);
                 if (isSignal) {
                     ignoredSignals.handleSignal(pid, signal);
                 } else if (event == 0 || event == EVENT_SECCOMP) {

@@ -1,5 +1,6 @@
 package io.spotline.worker.job;
 
+import io.spotline.execution.external.Dependencies;
 import io.spotline.execution.external.DependencyDigester;
 import io.spotline.protocol.DependencyRecords;
 import io.spotline.protocol.message.DependencyChanges;
@@ -44,6 +45,13 @@ public final class DependencyStore {
         this.store = store;
         this.job = job;
         taskDigester = new DependencyDigester(job.getJarSha256());
+    }
+
+    /**
+     * Computes the slow digest of the environment, so that the first command need not wait for it.
+     */
+    void prepareDigester() {
+        loop.runBlocking(() -> taskDigester.addEnvironment(new Dependencies()));
     }
 
     public DependencyDigester getDigester() {

@@ -94,6 +94,9 @@ public final class WorkerJob {
         jarPathPrefix = services.fetchContext().directory().allocatePath("job", "-");
         dependencies =
                 new DependencyStore(services.getLoop(), services.store(), start.getDefinition());
+        if (start.getGraph().getHasCommands() && !start.getDefinition().getRetainsNothing()) {
+            dependencies.prepareDigester();
+        }
         threads = new JobThreads(services.getLoop(), new JobIdentity(jarPathPrefix));
         services.leaks().addRunningJob(start.getDefinition().getJobId());
         sourceReads =
