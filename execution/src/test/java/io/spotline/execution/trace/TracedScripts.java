@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs Bash scripts, in which {@code $ROOT} is a directory outside the working directory. */
@@ -51,6 +52,10 @@ final class TracedScripts {
     }
 
     Trace traceScript(String script) throws Exception {
+        return traceScript(script, tracer -> tracer);
+    }
+
+    Trace traceScript(String script, UnaryOperator<ProcessTracer> adaptTracer) throws Exception {
         Path workingDirectory = Files.createTempDirectory(directory, "work");
         CommandObserver observer =
                 new CommandObserver(
@@ -59,7 +64,9 @@ final class TracedScripts {
                         /* hasSandbox= */ false);
         Result result =
                 runProcess(
-                        List.of("bash", "-c", script), workingDirectory, observer.createTracer());
+                        List.of("bash", "-c", script),
+                        workingDirectory,
+                        adaptTracer.apply(observer.createTracer()));
         return new Trace(result, observer.collectDependencies(), observer.describeObstruction());
     }
 

@@ -2,7 +2,9 @@ package io.spotline.execution.trace;
 
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.spotline.execution.process.ProcessTracer;
 import io.spotline.execution.trace.TracedScripts.Result;
 import io.spotline.execution.trace.TracedScripts.Trace;
 import java.nio.file.Files;
@@ -61,6 +63,37 @@ class TracerTest {
         Files.createFile(scripts.root.resolve("start"));
 
         waitUntil("the daemon has created a file", () -> Files.exists(scripts.root.resolve("end")));
+    }
+
+    /** PTRACE_SEIZE fails for a process that has a tracer, as it does where ptrace is forbidden. */
+    @Test
+    void commandRunsUntracedIfPtraceIsRefused() throws Exception {
+        Trace trace =
+                scripts.traceScript("grep TracerPid /proc/self/status; exit 3", RefusedTracer::new);
+
+        assertThat(trace.result().output()).isEqualTo("TracerPid:\t0\n");
+        assertThat(trace.result().exit().status()).isEqualTo(3);
+        assertThat(trace.dependencies().getUnprovenReason()).contains("could not be traced");
+    }
+
+    private record RefusedTracer(ProcessTracer tracer) implements ProcessTracer {
+        @Override
+        public void attachProcess(int pid) {
+            Ptrace ptrace = new Ptrace();
+            assertThat(ptrace.seizeProcess(pid)).isZero();
+            assertThatNoException().isThrownBy(() -> ptrace.waitForStop(pid));
+            tracer.attachProcess(pid);
+        }
+
+        @Override
+        public void handleStop(int pid, int waitStatus) {
+            tracer.handleStop(pid, waitStatus);
+        }
+
+        @Override
+        public void handleExit(int pid) {
+            tracer.handleExit(pid);
+        }
     }
 
     @Test

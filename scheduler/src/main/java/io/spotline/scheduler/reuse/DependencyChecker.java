@@ -27,7 +27,10 @@ import java.util.TreeMap;
 final class DependencyChecker {
     private static final long ROUND_TIMEOUT_MICROS = 10_000_000;
 
-    /** After a reply, a worker whose mount blocks is awaited for this long. */
+    /** After the first reply, further workers are asked or expected for this long. */
+    private static final long SEARCH_TIMEOUT_MICROS = 60_000_000;
+
+    /** After the first reply, a worker whose mount blocks is awaited for this long. */
     private static final long REPLY_TIMEOUT_MICROS = 300_000_000;
 
     private static final class Check {
@@ -36,6 +39,7 @@ final class DependencyChecker {
         final Set<WorkerState> askedWorkers = new LinkedHashSet<>();
         final Set<WorkerState> awaitedWorkers = new LinkedHashSet<>();
         long lastRoundMicros;
+        long firstReplyMicros = Long.MAX_VALUE;
 
         Check(JobRun job) {
             unconfirmedStages = Resumptions.listDependencies(job.submission.getResumption());
@@ -68,6 +72,7 @@ final class DependencyChecker {
         Check check = checksByJob.get(job);
         if (check != null && check.awaitedWorkers.remove(worker)) {
             Map<Integer, String> differences = reply.getDifferencesByStageIndexMap();
+            check.firstReplyMicros = Math.min(check.firstReplyMicros, outbox.getNowMicros());
             check.unconfirmedStages.keySet().retainAll(differences.keySet());
             differences.forEach(check.differences::putIfAbsent);
             check.differences.keySet().retainAll(check.unconfirmedStages.keySet());
@@ -95,17 +100,21 @@ final class DependencyChecker {
 
     private boolean awaitsWorkers(JobRun job, Check check) {
         check.awaitedWorkers.removeIf(worker -> !worker.equals(fleet.findWorker(worker.id)));
-        long elapsedMicros = outbox.getNowMicros() - check.lastRoundMicros;
-        if (!check.awaitedWorkers.isEmpty() && elapsedMicros < ROUND_TIMEOUT_MICROS) {
-            return true;
+        long nowMicros = outbox.getNowMicros();
+        long searchMicros = Math.max(0, nowMicros - check.firstReplyMicros);
+        // A job that lacks its minimum of workers loses no time by waiting.
+        boolean isSearching = searchMicros < SEARCH_TIMEOUT_MICROS || outages.affectsJob(job);
+        if (isSearching
+                && (check.awaitedWorkers.isEmpty()
+                        || nowMicros - check.lastRoundMicros >= ROUND_TIMEOUT_MICROS)) {
+            askWorkers(job, check);
         }
-        if (askWorkers(job, check)
-                || check.differences.isEmpty()
-                || (!check.awaitedWorkers.isEmpty() && elapsedMicros < REPLY_TIMEOUT_MICROS)) {
+        if (check.differences.isEmpty()
+                || (!check.awaitedWorkers.isEmpty() && searchMicros < REPLY_TIMEOUT_MICROS)) {
             return true;
         }
         if (outages.affectsJob(job)
-                || expectedWorkers.isMissingWorkerSince(outbox.getNowMicros())) {
+                || (isSearching && expectedWorkers.isMissingWorkerSince(nowMicros))) {
             int stageIndex = check.differences.firstKey();
             job.reuse.stallReason =
                     "no registered worker has the unchanged programs and files of the reused %s: %s"
@@ -116,8 +125,7 @@ final class DependencyChecker {
         return false;
     }
 
-    /** Returns false if all workers have been asked. */
-    private boolean askWorkers(JobRun job, Check check) {
+    private void askWorkers(JobRun job, Check check) {
         List<WorkerState> workers =
                 fleet.getWorkers().stream()
                         .filter(worker -> !check.askedWorkers.contains(worker))
@@ -132,6 +140,6 @@ final class DependencyChecker {
             check.lastRoundMicros = outbox.getNowMicros();
         }
         check.askedWorkers.addAll(workers);
-        return check.awaitedWorkers.addAll(workers);
+        check.awaitedWorkers.addAll(workers);
     }
 }

@@ -153,6 +153,21 @@ class ResumeTest {
     }
 
     @Test
+    void continuousRevocationsDoNotDelayARerunIndefinitely() {
+        startJobWithDependencies();
+        reportChanges(1, Map.of(0, "the tool has changed"));
+
+        for (long workerId = 2; workerId < 10; workerId++) {
+            cluster.removeWorker(workerId);
+            cluster.advanceTime(10_000_000);
+            cluster.addWorker(workerId + 1, 4);
+        }
+
+        assertThat(countChecks(10)).isZero();
+        assertThat(listSourceLeases()).isNotEmpty();
+    }
+
+    @Test
     void newLeaderRepeatsAnUnfinishedCheckOfDependencies() {
         startJobWithDependencies();
 
