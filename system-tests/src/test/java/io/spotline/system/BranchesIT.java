@@ -2,9 +2,13 @@ package io.spotline.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.cli.option.WaitOptions;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.output.OutputReader;
 import io.spotline.system.jobs.SampleBranchesJob;
 import java.io.IOException;
@@ -33,7 +37,7 @@ class BranchesIT {
         for (String sample : samples) {
             Files.writeString(
                     input.resolve(sample + ".txt"),
-                    LongStream.range(0, 100 + Math.floorMod(sample.hashCode(), 100))
+                    LongStream.range(0, countLines(sample))
                             .mapToObj(number -> number == 3 ? "\n" : number + "\n")
                             .collect(Collectors.joining()));
         }
@@ -95,7 +99,7 @@ class BranchesIT {
                     .containsKeys("rows/gated.tsv", "sums/s1/part-00000.tsv");
             assertThat(report.getRejectedRecordCount()).isEqualTo(samples.size());
             assertThat(report.getStagesList())
-                    .filteredOn(stage -> stage.getSourceBytes() > 100)
+                    .filteredOn(stage -> stage.getRejectedRecordCount() > 0)
                     .singleElement()
                     .satisfies(
                             stage -> {
@@ -106,5 +110,54 @@ class BranchesIT {
                                         .isNotEmpty();
                             });
         }
+    }
+
+    @Test
+    void publishesOutputOfJobWithoutFailedBranches() throws Exception {
+        Map<String, String> arguments =
+                createArguments(List.of("s1", "truncated", "gated", "crashing", "s22"));
+        // The start of a gzip header.
+        Files.write(directory.resolve("input/truncated.txt"), new byte[] {0x1f, (byte) 0x8b, 8, 0});
+        try (TestCluster cluster = new TestCluster(directory, "failedBranches")) {
+            cluster.holdStage(0);
+            String jobId =
+                    cluster.submitJob(
+                            SampleBranchesJob.class,
+                            arguments,
+                            TestCluster.OUTPUT_URI,
+                            JobOptions.newBuilder().setMaxFailedBranchCount(2).build());
+            cluster.awaitReport(
+                    jobId, "two branches have failed", job -> job.getFailedBranchesCount() == 2);
+            cluster.revokeLeader(TestCluster.listWorkerNames());
+            cluster.startWorkers();
+            cluster.releaseStage(0);
+
+            JobReport report = cluster.awaitState(jobId, JobStates.COMPLETED);
+            assertThat(downloadFiles(cluster))
+                    .isEqualTo(runLocally(createArguments(List.of("s1", "gated", "s22"))));
+            assertThat(report.getFailedBranchesList())
+                    .extracting(Failure::getBranchName)
+                    .containsExactly("truncated", "crashing");
+            assertThat(report.getRejectedRecordCount()).isEqualTo(3);
+            assertThat(report.getCountersMap())
+                    .isEqualTo(
+                            Map.of(
+                                    "numbers",
+                                    Stream.of("s1", "gated", "s22")
+                                            .mapToLong(BranchesIT::countLines)
+                                            .sum()));
+            assertThat(WaitOptions.getExitCode(report).getNumber()).isEqualTo(10);
+            assertThat(
+                            OutputManifest.findManifest(cluster.store, TestCluster.OUTPUT_URI)
+                                    .orElseThrow()
+                                    .failedBranches())
+                    .satisfiesExactly(
+                            branch -> assertThat(branch.cause()).contains("truncated.txt"),
+                            branch -> assertThat(branch.cause()).contains("signal 11"));
+        }
+    }
+
+    private static long countLines(String sample) {
+        return 100 + Math.floorMod(sample.hashCode(), 100);
     }
 }

@@ -93,9 +93,21 @@ final class TestCluster implements AutoCloseable {
             String outputUri,
             String policy)
             throws Exception {
+        return submitJob(
+                jobClass,
+                jobArguments,
+                outputUri,
+                JobOptions.newBuilder().setPolicy(policy).build());
+    }
+
+    String submitJob(
+            Class<? extends Job> jobClass,
+            Map<String, String> jobArguments,
+            String outputUri,
+            JobOptions options)
+            throws Exception {
         Map<String, String> arguments = new HashMap<>(jobArguments);
         arguments.put("control", controlDirectory.toString());
-        JobOptions options = JobOptions.newBuilder().setPolicy(policy).build();
         return JobSubmission.planJob(
                         jobsJar, jobClass.getName(), arguments, outputUri, options, store)
                 .submitJob(client)

@@ -217,13 +217,26 @@ public final class JobFormats {
         return table.formatTable();
     }
 
-    /** Returns the cause, location and stack trace of the job's failure, or "" if it has none. */
+    /**
+     * Returns the causes of the failed branches, and the cause, location and stack trace of the
+     * job's failure.
+     */
     public static String formatFailure(JobReport report) {
+        StringBuilder text = new StringBuilder();
+        for (Failure failure : report.getFailedBranchesList()) {
+            text.append("failed branch ")
+                    .append(failure.getBranchName())
+                    .append(": ")
+                    .append(failure.getMessage().stripTrailing())
+                    .append('\n');
+            appendField(text, "stage", failure.getStageName());
+            appendField(text, "input", failure.getInput());
+        }
         if (!report.hasFailure()) {
-            return "";
+            return Formats.sanitizeText(text.toString());
         }
         Failure failure = report.getFailure();
-        StringBuilder text = new StringBuilder("failure: " + failure.getMessage() + "\n");
+        text.append("failure: ").append(failure.getMessage()).append('\n');
         appendField(text, "branch", failure.getBranchName());
         appendField(text, "stage", failure.getStageName());
         appendField(text, "operator", failure.getOperatorName());

@@ -13,7 +13,8 @@ public enum ExitCode {
     TIMEOUT(6, "--timeout expired."),
     WRONG_OUTPUT(7, "The demo's output does not have the expected digests."),
     ERROR(8, "Any other error."),
-    UNAUTHORIZED(9, "The credentials were rejected.");
+    UNAUTHORIZED(9, "The credentials were rejected."),
+    FAILED_BRANCHES(10, "The job published its output without some failed branches.");
 
     private final int number;
     private final String description;

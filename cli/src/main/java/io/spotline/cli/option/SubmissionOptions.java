@@ -72,6 +72,13 @@ public final class SubmissionOptions {
             description = "A free slot goes to the job with the highest priority. Default: 0.")
     private int priority;
 
+    @Option(
+            names = "--max-failed-branches",
+            paramLabel = "N",
+            description =
+                    "Publishes the output without up to N branches that fail by their own input or code. Default: 0.")
+    private int maxFailedBranchCount;
+
     @Mixin private PolicyOption policyOption = new PolicyOption();
     @Mixin private JobLimitOptions limitOptions = new JobLimitOptions();
     @Mixin private RetentionOptions retentionOptions = new RetentionOptions();
@@ -96,6 +103,7 @@ public final class SubmissionOptions {
                         .setPolicy(policyOption.getPolicy().getName())
                         .setMinWorkerCount(minWorkerCount)
                         .setPriority(priority)
+                        .setMaxFailedBranchCount(maxFailedBranchCount)
                         .setIdleTimeoutSeconds(convertTimeout("--idle-timeout", idleTimeout))
                         .setRecordTimeoutSeconds(convertTimeout("--record-timeout", recordTimeout))
                         .build();

@@ -66,6 +66,10 @@ public final class WaitOptions {
 
     /** Returns the exit code for a result of {@link #awaitJob}. */
     public static ExitCode getExitCode(JobReport report) {
+        if (report.getState().equals(JobStates.COMPLETED)
+                && report.getBranchCounts().getFailedCount() > 0) {
+            return ExitCode.FAILED_BRANCHES;
+        }
         return JobStates.isTerminal(report.getState())
                 ? ExitCode.getForJobState(report.getState())
                 : ExitCode.TIMEOUT;

@@ -101,6 +101,7 @@ final class JobReporter {
                             replaceUnloggedTimes(jobId, report, isLogged).toBuilder()
                                     .clearStages()
                                     .clearDecisions()
+                                    .clearFailedBranches()
                                     .clearTimeline()
                                     .clearBreakdown()
                                     .build());
@@ -298,7 +299,7 @@ final class JobReporter {
                 AttemptPage.getDefaultInstance());
     }
 
-    /** Ends before a commit decision or an end that is not in the decision log. */
+    /** Ends before an exclusion, a commit decision or an end that is not in the decision log. */
     JobLog createLog(long jobId) throws IOException, InterruptedException {
         JobMetadata job = getJob(jobId);
         awaitLogged(job.getDecisionSequence());
@@ -306,7 +307,7 @@ final class JobReporter {
         JobLog.Builder log = JobLog.newBuilder();
         for (StateRecord retained : job.records()) {
             MetadataRecord record = retained.getRecord();
-            if ((record.hasCommitDecided() || record.hasJobEnded())
+            if ((record.hasCommitDecided() || record.hasJobEnded() || record.hasBranchFailed())
                     && retained.getSequence() > loggedSequence) {
                 break;
             }

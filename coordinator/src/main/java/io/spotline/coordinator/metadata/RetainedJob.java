@@ -354,6 +354,7 @@ final class RetainedJob {
             case STAGE_RESOLVED -> new Slot(kind, record.getStageResolved().getStageIndex());
             case STAGE_COMPLETED -> new Slot(kind, record.getStageCompleted().getStageIndex());
             case CHECKPOINT_SAVED -> new Slot(kind, record.getCheckpointSaved().getStageIndex());
+            case BRANCH_FAILED -> new Slot(kind, record.getBranchFailed().getBranchIndex());
             case STORE_COPIES -> new Slot(kind, record.getStoreCopies().getStageIndex());
             case CHECKPOINT_RELEASED ->
                     new Slot(kind, record.getCheckpointReleased().getStageIndex());

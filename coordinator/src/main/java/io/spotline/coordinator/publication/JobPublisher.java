@@ -14,6 +14,7 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.TsvColumns;
 import io.spotline.scheduler.SchedulerEvent;
+import io.spotline.storage.manifest.FailedBranch;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputLimitException;
@@ -453,7 +454,15 @@ public final class JobPublisher {
         return new OutputCommit(
                 job.getOutputUri(),
                 job.getJobId(),
-                decision.getOutputsList().stream().map(JobPublisher::convertOutput).toList());
+                decision.getOutputsList().stream().map(JobPublisher::convertOutput).toList(),
+                decision.getFailedBranchesList().stream()
+                        .map(
+                                failure ->
+                                        new FailedBranch(
+                                                failure.getBranchName(),
+                                                failure.getStageName(),
+                                                failure.getMessage()))
+                        .toList());
     }
 
     private static OutputCommit.Output convertOutput(CommittedOutput output) {

@@ -10,6 +10,7 @@ public final class SizeLimits {
     /** The leader needs about 4 KB for each; see journal/branches.md. */
     static final int MAX_BRANCH_STAGE_COUNT = 2_000_000;
 
+    static final int MAX_FAILED_BRANCH_COUNT = 10_000;
     static final int MAX_INPUT_FILE_COUNT = 250_000;
 
     /** The submission record with its pinned inputs, about 150 bytes per split. */

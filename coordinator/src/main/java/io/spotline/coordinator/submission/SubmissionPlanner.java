@@ -61,6 +61,11 @@ public final class SubmissionPlanner {
                             + request.getOptions().getMinWorkerCount()
                             + " is negative");
         }
+        checkJobLimit("max_failed_branch_count", request.getOptions().getMaxFailedBranchCount());
+        SizeLimits.checkLimit(
+                "max_failed_branch_count",
+                request.getOptions().getMaxFailedBranchCount(),
+                SizeLimits.MAX_FAILED_BRANCH_COUNT);
         checkJobLimit("deadline_seconds", request.getOptions().getDeadlineSeconds());
         checkJobLimit("max_bill_ratio", request.getOptions().getMaxBillRatio());
         checkJobLimit("idle_timeout_seconds", request.getOptions().getIdleTimeoutSeconds());

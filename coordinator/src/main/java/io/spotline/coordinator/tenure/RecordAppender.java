@@ -2,6 +2,7 @@ package io.spotline.coordinator.tenure;
 
 import io.spotline.coordinator.replication.RaftMember;
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.RecordOutcome;
@@ -58,6 +59,11 @@ public final class RecordAppender {
         long jobId = record.getJobId();
         if (record.hasCommitDecided()) {
             proposeLogMessage(jobId, "commit decided; publishing the output");
+        } else if (record.hasBranchFailed()) {
+            Failure failure = record.getBranchFailed().getFailure();
+            proposeLogMessage(
+                    jobId,
+                    "excluded the branch " + failure.getBranchName() + ": " + failure.getMessage());
         } else if (record.hasStageCompleted()) {
             StageCompleted completion = record.getStageCompleted();
             int stageIndex = completion.getStageIndex();

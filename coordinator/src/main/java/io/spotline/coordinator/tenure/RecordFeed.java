@@ -10,10 +10,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Selects the committed records for one scheduler, in log order. A {@code checkpoint_saved} record
- * is held until it is in the decision log. So is a submission, because no leader could delete the
- * uploads of a job that a recovery has dropped. Of a job that ended before the tenure, only the
- * final report is delivered.
+ * Selects the committed records for one scheduler, in log order. A {@code checkpoint_saved} or
+ * {@code branch_failed} record is held until it is in the decision log. So is a submission, because
+ * no leader could delete the uploads of a job that a recovery has dropped. Of a job that ended
+ * before the tenure, only the final report is delivered.
  */
 public final class RecordFeed {
     /** Copies committed records to the decision log. */
@@ -57,6 +57,7 @@ public final class RecordFeed {
                 decisions.requestDeferredFlush(deliveredSequence);
             }
             if ((committed.getRecord().hasCheckpointSaved()
+                            || committed.getRecord().hasBranchFailed()
                             || committed.getRecord().hasJobSubmitted())
                     && deliveredSequence > decisions.getLoggedSequence()) {
                 heldRecords.add(committed);

@@ -1,6 +1,7 @@
 // The top of a job's view: alerts, both targets, and the wall time and the bill by cause.
 
 const MAX_ACCOUNTING_AGE_SECONDS = 5;
+const MAX_FAILED_BRANCH_ALERT_COUNT = 20;
 
 function createFailureAlert({ message, branch_name, stage_name, operator_name, input, attempt_count, stack_trace }) {
   const fields = Object.entries({ branch: branch_name, stage: stage_name, operator: operator_name, input, attempts: attempt_count });
@@ -39,6 +40,7 @@ function createAlerts(job) {
   ];
   return [
     job.failure && createFailureAlert(job.failure),
+    (job.failed_branches ?? []).slice(0, MAX_FAILED_BRANCH_ALERT_COUNT).map(createFailureAlert),
     warnings.filter(Boolean).map((message) => createAlert("", message)),
     notices.filter(Boolean).map((message) => createAlert("notice", message)),
   ];

@@ -245,7 +245,10 @@ final class CommandProcess implements Closeable {
             failure += ", and " + exception.getMessage();
         }
         if (failure != null) {
-            throw createFailure(failure);
+            int status = process.findExit().orElseThrow().status();
+            throw status == 0
+                    ? createFailure(failure)
+                    : createFailure(failure).withExitStatus(status);
         }
     }
 

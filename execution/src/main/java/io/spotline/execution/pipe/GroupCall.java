@@ -244,8 +244,12 @@ final class GroupCall implements CommandCall {
         Path path = resolveFile(fileName);
         if (!Files.isRegularFile(path)) {
             throw new CommandFailedException(
-                    "the %s has no file \"%s\"; its files are %.500s"
-                            .formatted(directory.describeOutput(), fileName, listOutputFiles()));
+                            "the %s has no file \"%s\"; its files are %.500s"
+                                    .formatted(
+                                            directory.describeOutput(),
+                                            fileName,
+                                            listOutputFiles()))
+                    .withExitStatus(0);
         }
         runFileAction(() -> directory.recordOutputFile(path));
         return path;

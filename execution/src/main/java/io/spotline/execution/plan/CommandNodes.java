@@ -8,6 +8,7 @@ import io.spotline.execution.pipe.SideFiles.ContentDigest;
 import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.Source;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the nodes of {@code pipe} and {@code pipeByKey} have in common. */
@@ -37,19 +38,19 @@ final class CommandNodes {
      */
     static Node readSideFiles(Graph graph, List<Source> sources) {
         StageReader<ContentDigest> reader = SideFiles::emitDigest;
-        Dataset<ContentDigest> sideFiles =
-                sources.stream()
-                        .<Dataset<ContentDigest>>map(
-                                source ->
-                                        graph.addDataset(
-                                                "side files",
-                                                new Operation.Read(source, reader),
-                                                ContentDigest.class,
-                                                List.of(),
-                                                source.getGlob()))
-                        .reduce(Dataset::union)
-                        .orElseThrow();
-        return ((GraphDataset<?>) sideFiles).node;
+        // No stream, because its frames would count as the operators' call site.
+        Dataset<ContentDigest> sideFiles = null;
+        for (Source source : sources) {
+            Dataset<ContentDigest> digests =
+                    graph.addDataset(
+                            "side files",
+                            new Operation.Read(source, reader),
+                            ContentDigest.class,
+                            List.of(),
+                            source.getGlob());
+            sideFiles = sideFiles == null ? digests : sideFiles.union(digests);
+        }
+        return ((GraphDataset<?>) Objects.requireNonNull(sideFiles)).node;
     }
 
     /**

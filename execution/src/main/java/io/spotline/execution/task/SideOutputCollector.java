@@ -133,7 +133,7 @@ public final class SideOutputCollector {
         if (++badRecordCount > output.getMaxRecordCount()) {
             throw task.recordFailure(
                     FailureKind.FAILURE_KIND_FATAL,
-                    SideOutputs.describeExcess(record, output),
+                    SideOutputs.describeExcess(record, output).setIsTaskDefect(true),
                     null);
         }
         if (isInRange) {

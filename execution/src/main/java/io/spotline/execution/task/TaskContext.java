@@ -372,6 +372,7 @@ public final class TaskContext {
                 Failure.newBuilder()
                         .setMessage(isFatal ? String.valueOf(cause.getMessage()) : cause.toString())
                         .setOperatorName(operatorName)
+                        .setIsTaskDefect(TaskDefects.isTaskDefect(cause))
                         .setInput(input),
                 cause);
     }

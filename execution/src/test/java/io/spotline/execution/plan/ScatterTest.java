@@ -277,6 +277,7 @@ class ScatterTest {
                                                                                         + ".txt"),
                                                                 line -> line))
                                 .writeText("lines", line -> line);
+        assertThat(planJob(job).getStages(0).getName()).contains("side files at ScatterTest.java");
         assertThat(GraphSources.streamSources(planJob(job)).map(Source::getGlob))
                 .containsOnlyOnce(reference);
         assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("lines"))

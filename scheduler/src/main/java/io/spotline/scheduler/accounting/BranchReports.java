@@ -28,7 +28,9 @@ final class BranchReports {
         return BranchCounts.newBuilder()
                 .setPendingCount(job.branches.getPendingCount())
                 .setRunningCount(job.branches.getRunningBranches().size())
-                .setCompletedCount(job.branches.getEndedBranches().size())
+                .setCompletedCount(
+                        job.branches.getEndedBranches().size() - job.branches.getFailures().size())
+                .setFailedCount(job.branches.getFailures().size())
                 .build();
     }
 
@@ -43,6 +45,7 @@ final class BranchReports {
         if (job.branches.getScatters().isEmpty()) {
             return;
         }
+        report.addAllFailedBranches(job.branches.getFailures());
         BranchTotals totals = job.branchTotals;
         if (totals.reportsByIndex.isEmpty()) {
             addPendingBranches(job.submission.getGraph(), totals.reportsByIndex);
@@ -128,6 +131,11 @@ final class BranchReports {
                             StageReport.Builder sum =
                                     Objects.requireNonNull(sumsByIndex.get(index));
                             BranchCounts.Builder counts = sum.getBranchCountsBuilder();
+                            if (branch.getState() == BranchRun.State.FAILED) {
+                                counts.setFailedCount(counts.getFailedCount() + 1)
+                                        .setPendingCount(counts.getPendingCount() - 1);
+                                return;
+                            }
                             if (stages.stream().allMatch(StageRun::isCompleted)) {
                                 counts.setCompletedCount(counts.getCompletedCount() + 1);
                             } else if (stages.stream().anyMatch(StageRun::isResolved)) {

@@ -363,13 +363,13 @@ public final class ClusterScheduler implements Scheduler {
                         job, record.getStageCompleted(), record.getTimeMicros());
                 components.verifier.completeSample(
                         job.stages.get(record.getStageCompleted().getStageIndex()));
-                components.planner.requestEvaluation();
+                components.planner.requestEvaluation(
+                        job.stages.get(record.getStageCompleted().getStageIndex()));
             }
             case CHECKPOINT_SAVED -> {
-                components.checkpoints.applySave(
-                        job.stages.get(record.getCheckpointSaved().getStageIndex()),
-                        record.getCheckpointSaved());
-                components.planner.requestEvaluation();
+                StageRun stage = job.stages.get(record.getCheckpointSaved().getStageIndex());
+                components.checkpoints.applySave(stage, record.getCheckpointSaved());
+                components.planner.requestEvaluation(stage);
             }
             case CHECKPOINT_REPAIRED ->
                     components.checkpoints.applyRepair(
@@ -396,6 +396,8 @@ public final class ClusterScheduler implements Scheduler {
                     CopyPolicy.inheritChoices(job, record.getHistory());
                 }
             }
+            case BRANCH_FAILED ->
+                    components.progress.exclusions.applyFailure(job, record.getBranchFailed());
             case COMMIT_DECIDED -> components.progress.applyCommit(job);
             case JOB_ENDED -> endJob(job);
             case DEPENDENCY_CHANGES ->

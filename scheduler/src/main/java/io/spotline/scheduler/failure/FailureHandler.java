@@ -18,9 +18,11 @@ import io.spotline.scheduler.model.TaskFailures;
 import io.spotline.scheduler.model.TaskFault;
 import io.spotline.scheduler.model.WorkerFailures;
 import io.spotline.scheduler.model.WorkerState;
+import io.spotline.scheduler.progress.BranchExclusions;
 import io.spotline.scheduler.progress.JobProgress;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,10 +177,24 @@ public final class FailureHandler {
     }
 
     private void recordFault(Task task, TaskFault fault, Failure failure) {
-        if (!rule.acceptsFault(fault.worker())) {
+        if (!rule.acceptsFault(fault.worker()) || task.stage.isExcluded()) {
             return;
         }
         List<TaskFault> faults = getFailures(task).addFault(fault, task.stage.job);
+        Failure taskFailure =
+                failure.toBuilder()
+                        .setStageName(task.stage.plan.getName())
+                        .setBranchName(task.stage.getBranchName())
+                        .setAttemptCount(faults.size())
+                        .build();
+        if (isEvidenceAgainstBranch(task, fault, failure)) {
+            Set<TaskFault> defects = getFailures(task).defects;
+            defects.add(fault);
+            if (rule.isConclusive(task, faults.stream().filter(defects::contains).toList())) {
+                progress.failBranchOrJob(task.stage, taskFailure);
+            }
+            return;
+        }
         if (!rule.isConclusive(task, faults)) {
             return;
         }
@@ -186,14 +202,18 @@ public final class FailureHandler {
         if (!fault.isOnFullDisk()
                 || task.stage.progress.exceededWorkerCount > 0
                 || !freeDiskSpace(task.stage.job)) {
-            progress.failJob(
-                    task.stage.job,
-                    failure.toBuilder()
-                            .setStageName(task.stage.plan.getName())
-                            .setBranchName(task.stage.getBranchName())
-                            .setAttemptCount(faults.size())
-                            .build());
+            progress.failJob(task.stage.job, taskFailure);
         }
+    }
+
+    /** A rebuild has succeeded before, and runs only because of a loss. */
+    private static boolean isEvidenceAgainstBranch(Task task, TaskFault fault, Failure failure) {
+        return task.stage.branch != null
+                && failure.getIsTaskDefect()
+                && !task.partition.hasResult
+                && (fault.kind() == TaskFault.Kind.ERROR
+                        || (fault.kind() == TaskFault.Kind.FATAL
+                                && !BranchExclusions.readsSharedFile(task)));
     }
 
     private long computeBackoffEnd(int failureCount) {

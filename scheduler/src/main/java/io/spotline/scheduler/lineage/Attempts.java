@@ -313,7 +313,10 @@ public final class Attempts {
     /** Cancels rebuilds whose demand has ended: nothing would rebuild their inputs. */
     public void cancelUnneededAttempts(JobRun job) {
         job.runningStages.stream()
-                .filter(stage -> stage.results.count == stage.partitions.size())
+                .filter(
+                        stage ->
+                                stage.results.count == stage.partitions.size()
+                                        || stage.isExcluded())
                 .flatMap(stage -> stage.attempts.stream())
                 .filter(
                         attempt ->

@@ -314,7 +314,7 @@ public final class WorkerEvents {
 
         stage.job.jarHolder = worker;
         if (stage.results.count == 0) {
-            planner.requestEvaluation();
+            planner.requestEvaluation(stage);
         }
         if (!worker.isUnreachable() && verifier.verifyResult(partition.task, worker, result)) {
             catalog.acceptPartition(partition, result.getPartition(), worker);

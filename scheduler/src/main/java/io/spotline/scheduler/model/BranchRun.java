@@ -10,6 +10,9 @@ import java.util.List;
 public final class BranchRun {
     public enum State {
         RUNNING,
+        /** Its {@code branch_failed} record has been proposed. */
+        FAILING,
+        FAILED,
         COMPLETED
     }
 
@@ -47,6 +50,10 @@ public final class BranchRun {
                 .flatMap(source -> source.getTasksList().stream())
                 .mapToLong(SourceTask::getEstimatedBytes)
                 .sum();
+    }
+
+    public boolean isExcluded() {
+        return state == State.FAILING || state == State.FAILED;
     }
 
     public State getState() {

@@ -62,6 +62,10 @@ public final class InputEdges {
         return edge;
     }
 
+    @Nullable Edge removeGatheredEdge(StageRun producer) {
+        return gatheredEdges.remove(producer.index);
+    }
+
     /** Returns the layout that follows from the producers' results so far. */
     public StageLayout chooseLayout() {
         return stage.plan.hasGather()

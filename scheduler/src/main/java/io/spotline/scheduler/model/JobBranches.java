@@ -2,13 +2,17 @@ package io.spotline.scheduler.model;
 
 import io.spotline.plan.BranchPlans;
 import io.spotline.plan.ConditionalStages;
+import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The branches of one job. A branch has stages only once it has started. */
@@ -21,6 +25,7 @@ public final class JobBranches {
     private final List<BranchRun> startedBranches = new ArrayList<>();
     private final Set<BranchRun> runningBranches = new LinkedHashSet<>();
     private final List<BranchRun> endedBranches = new ArrayList<>();
+    private final SortedMap<Integer, Failure> failuresByBranchIndex = new TreeMap<>();
 
     JobBranches(JobRun job, List<StageRun> planStages) {
         this.job = job;
@@ -174,11 +179,11 @@ public final class JobBranches {
     }
 
     private void completeIfFinished(BranchRun branch) {
-        if (branch.completedStageCount < branch.stages.size()) {
+        if (branch.completedStageCount < branch.stages.size() || branch.isExcluded()) {
             return;
         }
         branch.state = BranchRun.State.COMPLETED;
-        job.rejectedRecordCount += branch.rejectedRecordCount;
+        job.addRejectedRecordCount(branch.rejectedRecordCount);
         ScatterRun scatter = branch.scatter;
         scatter.completedCount++;
         scatter.completedSourceBytes += branch.sourceBytes;
@@ -186,6 +191,40 @@ public final class JobBranches {
         for (StageRun stage : branch.stages) {
             scatter.completedComputeMicros += stage.results.computeMicros;
             scatter.gatheredBytes += stage.isGathered() ? stage.results.storedBytes : 0;
+        }
+        endBranch(branch);
+    }
+
+    /** Returns the failures whose records have been applied, in the order of the items. */
+    public Collection<Failure> getFailures() {
+        return Collections.unmodifiableCollection(failuresByBranchIndex.values());
+    }
+
+    /** Returns the number of branches that are failing or have failed. */
+    public int countExcludedBranches() {
+        return scatters.stream().mapToInt(scatter -> scatter.excludedCount).sum();
+    }
+
+    public void markFailing(BranchRun branch) {
+        if (!branch.isExcluded()) {
+            branch.state = BranchRun.State.FAILING;
+            branch.scatter.excludedCount++;
+        }
+    }
+
+    /**
+     * Removes {@code branch} from the stages that the job must complete, and from those that gather
+     * it.
+     */
+    public void markFailed(BranchRun branch, Failure failure) {
+        markFailing(branch);
+        branch.state = BranchRun.State.FAILED;
+        failuresByBranchIndex.put(branch.index, failure);
+        for (StageRun stage : branch.stages) {
+            job.usedStageCount -= stage.isCompleted() || stage.isUnused() ? 0 : 1;
+            branch.scatter.unresolvedSlotCount -= stage.isResolved() ? 0 : countInitialSlots(stage);
+            branch.scatter.gatherStages.forEach(
+                    gatherStage -> gatherStage.disconnectGatheredInput(stage));
         }
         endBranch(branch);
     }

@@ -354,6 +354,10 @@ public final class JobRun {
         }
     }
 
+    void addRejectedRecordCount(int count) {
+        rejectedRecordCount += count;
+    }
+
     public void addPieceMicros(long micros) {
         pieceMicros += micros;
     }
@@ -422,13 +426,18 @@ public final class JobRun {
         if (decision.getStageIndexesCount() == 1
                 && decision.getStageIndexes(0) >= stages.getPlanStages().size()) {
             int templateIndex = branches.plans.findTemplateIndex(decision.getStageIndexes(0));
-            if (!templateDecisionKinds.add(Map.entry(templateIndex, decision.getKind()))) {
+            if (!isFirstDecision(templateIndex, decision.getKind())) {
                 return;
             }
             decision = decision.toBuilder().setStageIndexes(0, templateIndex).build();
         }
         history.addDecisions(decision);
         unproposedHistory.addDecisions(decision);
+    }
+
+    /** Returns true once for each template stage and kind of decision. */
+    public boolean isFirstDecision(int templateIndex, String kind) {
+        return templateDecisionKinds.add(Map.entry(templateIndex, kind));
     }
 
     public @Nullable WorkerState findJarHolder() {

@@ -152,7 +152,8 @@ public sealed class Partition permits Piece {
     }
 
     public boolean isRequired() {
-        return !hasResult || demandCount > 0 || stage.lineage.wideDemandCount > 0;
+        return (!hasResult || demandCount > 0 || stage.lineage.wideDemandCount > 0)
+                && !stage.isExcluded();
     }
 
     public boolean mustBeComputed() {

@@ -35,6 +35,9 @@ public final class ScatterRun {
     int runningCount;
     int completedCount;
 
+    /** The branches that are failing or have failed. */
+    int excludedCount;
+
     /** The slots for the first stages of the running branches, until those are resolved. */
     long unresolvedSlotCount;
 
@@ -89,6 +92,11 @@ public final class ScatterRun {
         return !hasPendingBranches() && runningCount == 0;
     }
 
+    /** Returns whether at most one of the branches is not excluded. */
+    public boolean hasOneBranchLeft() {
+        return excludedCount + 1 >= branchCount;
+    }
+
     public int getRunningCount() {
         return runningCount;
     }
@@ -130,5 +138,12 @@ public final class ScatterRun {
 
     private static double weighBranches(double sourceBytes, int branchCount) {
         return sourceBytes + (double) BASE_SOURCE_BYTES * branchCount;
+    }
+
+    /** Returns the size of the gathered datasets of all branches, of which {@code stage} is one. */
+    public double estimateGatheredBytes(StageRun stage) {
+        return (gatheredBytes + stage.results.estimateStoredBytes())
+                * branchCount
+                / (completedCount + 1);
     }
 }

@@ -27,4 +27,8 @@ public final class StageProgress {
 
     /** When {@link #exceededWorkerCount} last increased. */
     public long exceededSinceMicros;
+
+    public void countCompletedInput() {
+        completedInputCount++;
+    }
 }

@@ -151,7 +151,9 @@ public final class StageRun {
         producer.outputEdges.add(inputEdges.addEdge(producer, kind));
         producer.consumers.add(this);
         inputs.add(producer);
-        progress.completedInputCount += producer.progress.isCompletionProposed ? 1 : 0;
+        if (producer.progress.isCompletionProposed) {
+            progress.countCompletedInput();
+        }
     }
 
     /**
@@ -161,6 +163,18 @@ public final class StageRun {
         producer.outputEdges.add(inputEdges.addGatheredEdge(producer));
         producer.consumers.add(this);
         inputs.add(producer);
+    }
+
+    void disconnectGatheredInput(StageRun producer) {
+        if (producer.consumers.remove(this)) {
+            producer.outputEdges.remove(inputEdges.removeGatheredEdge(producer));
+            inputs.remove(producer);
+        }
+    }
+
+    /** Returns whether the stage belongs to a branch that is failing or has failed. */
+    public boolean isExcluded() {
+        return branch != null && branch.isExcluded();
     }
 
     /** Returns whether a stage outside the stage's branch reads it. */
@@ -357,6 +371,9 @@ public final class StageRun {
 
     /** Returns whether a first run, a rebuild or a restore of this stage is due. */
     public boolean hasPendingWork() {
+        if (isExcluded()) {
+            return false;
+        }
         return isCompleted()
                 ? inputEdges.hasDemandingTask()
                         || !lineage.restorableIndexes.isEmpty()

@@ -39,7 +39,7 @@ public final class StageSideOutput {
         rejectedRecordCount += count;
         // The job counts those of a branch once that has completed.
         if (stage.branch == null) {
-            stage.job.rejectedRecordCount += count;
+            stage.job.addRejectedRecordCount(count);
         } else {
             stage.branch.rejectedRecordCount += count;
         }

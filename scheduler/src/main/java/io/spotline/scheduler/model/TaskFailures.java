@@ -26,6 +26,9 @@ public final class TaskFailures {
     /** Whether the task was one of several suspects of a crash. */
     public boolean needsIsolation;
 
+    /** The faults that are evidence against the branch of the task. */
+    public final Set<TaskFault> defects = new HashSet<>();
+
     /** The task is not leased before this time. */
     public long retryMicros;
 

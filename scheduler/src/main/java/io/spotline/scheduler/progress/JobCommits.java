@@ -55,7 +55,8 @@ final class JobCommits {
                                                 stage.results.sideOutput.sumResults()))
                         .toList();
         Map<String, TsvColumns> columnsByOutput = SideOutputs.describeTsvOutputs(graph, sums);
-        CommitDecided.Builder record = CommitDecided.newBuilder();
+        CommitDecided.Builder record =
+                CommitDecided.newBuilder().addAllFailedBranches(job.branches.getFailures());
         listPartsByOutputName(job)
                 .forEach(
                         (outputName, parts) -> {

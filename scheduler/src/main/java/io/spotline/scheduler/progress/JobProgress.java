@@ -9,7 +9,6 @@ import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PartitionInfo;
-import io.spotline.protocol.message.RejectedRecord;
 import io.spotline.protocol.message.RejectsOutput;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageLayout;
@@ -17,6 +16,7 @@ import io.spotline.protocol.message.StageResolved;
 import io.spotline.scheduler.accounting.JobReports;
 import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.model.BranchRun;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
@@ -26,16 +26,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Proposes and applies the records that advance a job: stage layouts, digests and the commit. */
 public final class JobProgress {
     private final Map<JobRun, Failure> unproposedFailuresByJob = new HashMap<>();
+    public final BranchExclusions exclusions;
     private final Lineage lineage;
     private final TimeLedger ledger;
     private final Outbox outbox;
 
     public JobProgress(Lineage lineage, TimeLedger ledger, Outbox outbox) {
+        exclusions = new BranchExclusions(lineage, outbox);
         this.ledger = ledger;
         this.lineage = lineage;
         this.outbox = outbox;
@@ -53,7 +56,7 @@ public final class JobProgress {
             return;
         }
         for (StageRun stage; !job.isEnding && (stage = job.advancedStages.pollFirst()) != null; ) {
-            if (stage.plan.getIsTemplate()) {
+            if (stage.plan.getIsTemplate() || stage.isExcluded()) {
                 continue;
             }
             if (!stage.progress.isResolutionProposed && stage.isSkippable()) {
@@ -82,9 +85,13 @@ public final class JobProgress {
                     && stage.isResolved()
                     && stage.results.count == stage.partitions.size()) {
                 checkHeaderDefinitions(stage);
+                checkRejectedRecordCount(stage);
                 if (job.isEnding) {
                     proposeFailure(job);
                     return;
+                }
+                if (stage.isExcluded()) {
+                    continue;
                 }
                 markCompletionProposed(stage);
                 StageCompleted completion = describeCompletion(stage);
@@ -114,8 +121,8 @@ public final class JobProgress {
                             stage.results.sideOutput.sumResults().getHeaderDefinitionsList())
                     .ifPresent(
                             message ->
-                                    failJob(
-                                            stage.job,
+                                    failBranchOrJob(
+                                            stage,
                                             Failure.newBuilder()
                                                     .setMessage(message)
                                                     .setStageName(stage.plan.getName())
@@ -124,26 +131,58 @@ public final class JobProgress {
         }
     }
 
-    /** Names the first record beyond the limit, among those of the tasks that have finished. */
     private void checkRejectedRecordCount(JobRun job) {
-        RejectsOutput output = job.submission.getGraph().getRejectsOutput();
-        if (job.isEnding || job.rejectedRecordCount <= output.getMaxRecordCount()) {
-            return;
+        if (!job.isEnding
+                && job.rejectedRecordCount
+                        > job.submission.getGraph().getRejectsOutput().getMaxRecordCount()) {
+            describeExcess(JobCommits.listAcceptedStages(job))
+                    .ifPresent(failure -> failJob(job, failure));
         }
-        int index = output.getMaxRecordCount();
-        for (StageRun stage : JobCommits.listAcceptedStages(job)) {
-            List<RejectedRecord> records =
-                    stage.results.sideOutput.sumResults().getRejectedRecordsList();
-            if (index < records.size()) {
-                failJob(
-                        job,
-                        SideOutputs.describeExcess(records.get(index), output)
-                                .setStageName(stage.plan.getName())
-                                .setBranchName(stage.getBranchName())
-                                .build());
-                return;
-            }
-            index -= records.size();
+    }
+
+    /** A branch that exceeds the limit by itself has a damaged input. */
+    private void checkRejectedRecordCount(StageRun stage) {
+        BranchRun branch = stage.branch;
+        if (branch != null
+                && branch.getRejectedRecordCount()
+                        > stage.job.submission.getGraph().getRejectsOutput().getMaxRecordCount()) {
+            describeExcess(branch.getStages())
+                    .ifPresent(failure -> failBranchOrJob(stage, failure));
+        }
+    }
+
+    /** Names the first record beyond the limit, among those of the tasks that have finished. */
+    private static Optional<Failure> describeExcess(List<StageRun> stages) {
+        RejectsOutput output = stages.getFirst().job.submission.getGraph().getRejectsOutput();
+        return stages.stream()
+                .flatMap(
+                        stage ->
+                                stage
+                                        .results
+                                        .sideOutput
+                                        .sumResults()
+                                        .getRejectedRecordsList()
+                                        .stream()
+                                        .map(
+                                                record ->
+                                                        SideOutputs.describeExcess(record, output)
+                                                                .setStageName(stage.plan.getName())
+                                                                .setBranchName(
+                                                                        stage.getBranchName())
+                                                                .build()))
+                .skip(output.getMaxRecordCount())
+                .findFirst();
+    }
+
+    /**
+     * Call if {@code failure} is evidence against the input or the code of a first run of {@code
+     * stage}.
+     */
+    public void failBranchOrJob(StageRun stage, Failure failure) {
+        if (!stage.isExcluded() && !stage.job.isEnding) {
+            exclusions
+                    .excludeBranch(stage, failure)
+                    .ifPresent(jobFailure -> failJob(stage.job, jobFailure));
         }
     }
 
@@ -152,7 +191,7 @@ public final class JobProgress {
             stage.progress.isCompletionProposed = true;
             stage.outputEdges.stream()
                     .filter(edge -> !edge.isGathered())
-                    .forEach(edge -> edge.consumer.progress.completedInputCount++);
+                    .forEach(edge -> edge.consumer.progress.countCompletedInput());
         }
     }
 

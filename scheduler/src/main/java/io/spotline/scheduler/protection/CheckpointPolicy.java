@@ -115,6 +115,9 @@ public final class CheckpointPolicy {
             JobRun job, List<StageRun> unsavedStages, CostModel model) {
         boolean isEager = updateEagerness(job, unsavedStages, model);
         for (StageRun stage : transfers.getPendingStages(job)) {
+            if (stage.branch != null) {
+                continue;
+            }
             boolean isTooSlow =
                     estimateStoreSeconds(stage, model)
                             > Math.min(

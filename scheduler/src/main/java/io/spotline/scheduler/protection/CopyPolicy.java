@@ -39,8 +39,7 @@ public final class CopyPolicy {
                         diskBudgetBytes,
                         findBypassDelaySeconds(stage, bypassesByDepth));
             } else if (!policy.isAdaptive()) {
-                stage.copies.chosenCount = Math.max(1, policy.getFixedCopyCount());
-                replicator.setCopyCount(stage, policy.getFixedCopyCount());
+                setCopyCount(stage, policy.getFixedCopyCount());
             }
             stage.copies.needsParallelRepair = model.needsParallelRepair(stage);
             model.updateRisk(stage);
@@ -50,6 +49,11 @@ public final class CopyPolicy {
                 chooseRepair(stage, model);
             }
         }
+    }
+
+    void setCopyCount(StageRun stage, int copyCount) {
+        stage.copies.chosenCount = Math.max(1, copyCount);
+        replicator.setCopyCount(stage, copyCount);
     }
 
     /** Continues with the copy counts that an earlier leader chose. */

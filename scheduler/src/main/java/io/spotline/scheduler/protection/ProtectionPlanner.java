@@ -10,8 +10,10 @@ import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.Replicator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,12 @@ public final class ProtectionPlanner {
     private final Replicator replicator;
     private final CopyPolicy copyPolicy;
     private final CheckpointPolicy checkpointPolicy;
+    private final BranchPolicy branchPolicy;
     private final Outbox outbox;
+
+    /** The stages of branches that {@link #branchPolicy} has yet to judge. */
+    private final Set<StageRun> changedBranchStages = new LinkedHashSet<>();
+
     private long nextEvaluationMicros;
 
     /** Each stage requests two evaluations, so those of a large plan keep the minimum interval. */
@@ -56,11 +63,23 @@ public final class ProtectionPlanner {
         this.replicator = replicator;
         this.copyPolicy = new CopyPolicy(replicator);
         this.checkpointPolicy = new CheckpointPolicy(transfers);
+        this.branchPolicy = new BranchPolicy(replicator, transfers);
         this.outbox = outbox;
     }
 
     public void requestEvaluation() {
         nextEvaluationMicros = earliestEvaluationMicros;
+    }
+
+    /** Call after the first result of {@code stage}, its completion and its checkpoint. */
+    public void requestEvaluation(StageRun stage) {
+        if (stage.branch != null) {
+            changedBranchStages.add(stage);
+        }
+        // The stages of branches are judged one by one, and need only recent rates.
+        if (stage.branch == null || rates == null) {
+            requestEvaluation();
+        }
     }
 
     public double getUnannouncedRate() {
@@ -73,6 +92,21 @@ public final class ProtectionPlanner {
     }
 
     public void evaluateIfDue(List<JobRun> jobs) {
+        evaluatePlansIfDue(jobs);
+        if (rates == null || changedBranchStages.isEmpty() || fleet.getWorkerCount() == 0) {
+            return;
+        }
+        for (JobRun job : jobs) {
+            CostModel model = createModel(job, rates, jobs.size());
+            double diskBudgetBytes = fleet.sumDiskBudgetBytes() / jobs.size();
+            changedBranchStages.stream()
+                    .filter(stage -> stage.job == job)
+                    .forEach(stage -> branchPolicy.protectStage(stage, model, diskBudgetBytes));
+        }
+        changedBranchStages.removeIf(stage -> stage.job.isEnding || jobs.contains(stage.job));
+    }
+
+    private void evaluatePlansIfDue(List<JobRun> jobs) {
         long nowMicros = outbox.getNowMicros();
         if (jobs.isEmpty() || nowMicros < nextEvaluationMicros || fleet.getWorkerCount() == 0) {
             return;
@@ -94,22 +128,7 @@ public final class ProtectionPlanner {
                                 .sum()
                         / jobs.size();
         for (JobRun job : jobs) {
-            double jobSeconds = estimateJobSeconds(job);
-            int levelCount = 1 + job.maxDepth;
-            CostModel model =
-                    new CostModel(
-                            PolicyParameters.DEFAULT,
-                            rates,
-                            fleet.getWorkerCount(),
-                            Math.max(1, fleet.getSlotCount() / jobs.size()),
-                            copyCosts.estimateCost(),
-                            (double) replicator.getBacklogBytes(),
-                            bandwidth.getBytesPerSecond(),
-                            jobSeconds / levelCount,
-                            Math.max(
-                                    jobSeconds - job.getElapsedSeconds(nowMicros),
-                                    jobSeconds / levelCount),
-                            nowMicros);
+            CostModel model = createModel(job, rates, jobs.size());
             List<StageRun> stages = selectStages(job);
             if (stages.size() >= MAX_EVALUATED_STAGES) {
                 earliestEvaluationMicros = nowMicros + MIN_INTERVAL_MICROS;
@@ -119,8 +138,31 @@ public final class ProtectionPlanner {
         }
     }
 
+    private CostModel createModel(JobRun job, RevocationRates rates, int jobCount) {
+        long nowMicros = outbox.getNowMicros();
+        double jobSeconds = estimateJobSeconds(job);
+        int levelCount = 1 + job.maxDepth;
+        return new CostModel(
+                PolicyParameters.DEFAULT,
+                rates,
+                fleet.getWorkerCount(),
+                Math.max(1, fleet.getSlotCount() / jobCount),
+                copyCosts.estimateCost(),
+                (double) replicator.getBacklogBytes(),
+                bandwidth.getBytesPerSecond(),
+                jobSeconds / levelCount,
+                Math.max(jobSeconds - job.getElapsedSeconds(nowMicros), jobSeconds / levelCount),
+                nowMicros);
+    }
+
     /** Returns the newest stages, and as many of the other stages in use, which take turns. */
     private static List<StageRun> selectStages(JobRun job) {
+        if (!job.branches.getScatters().isEmpty()) {
+            // The two sets would have thousands of stages of branches.
+            return job.stages.getPlanStages().stream()
+                    .filter(stage -> stage.results.count > 0 && stage.isRetained())
+                    .toList();
+        }
         NavigableSet<StageRun> stages = new TreeSet<>(JobRun.STAGE_ORDER);
         job.retainedStages.descendingSet().stream()
                 .limit(MAX_EVALUATED_STAGES)

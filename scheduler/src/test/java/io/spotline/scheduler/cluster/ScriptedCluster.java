@@ -86,6 +86,7 @@ final class ScriptedCluster {
     Consumer<StageGraph.Builder> graphEditor = _ -> {};
 
     long partitionBytes = 1000;
+    long computeMicros = 1000;
     private long leaderEpoch = 1;
     boolean hasDefaultPipeBatches;
     JobOptions jobOptions = JobOptions.getDefaultInstance();
@@ -216,7 +217,7 @@ final class ScriptedCluster {
                         .addAllHeavyBuckets(List.of(heavyBuckets))
                         .setRawBytes(1000)
                         .setStoredBytes(partitionBytes)
-                        .setComputeMicros(1000)
+                        .setComputeMicros(computeMicros)
                         .setObjectId(lease.task().getAttemptId());
         if (hasUnverifiedOperator) {
             info.setRecordCount(1).setUnverifiedOperatorIndex(0);

@@ -5,7 +5,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The decision to publish exactly these part files at {@code outputUri}. */
-public record OutputCommit(String outputUri, long jobId, List<Output> outputs) {
+public record OutputCommit(
+        String outputUri, long jobId, List<Output> outputs, List<FailedBranch> failedBranches) {
+    public OutputCommit(String outputUri, long jobId, List<Output> outputs) {
+        this(outputUri, jobId, outputs, List.of());
+    }
+
     /**
      * One sink of the job. The index in {@code parts} is the partition index.
      *

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param commitId a hash of the job id and the files, which is the same on every leader
  * @param outputs the names of the job's sinks
  * @param tsvValues by output name; null if no output needs an entry
+ * @param failedBranches null if the job has excluded no branch
  */
 public record OutputManifest(
         String format,
@@ -41,6 +42,7 @@ public record OutputManifest(
         String commitId,
         List<String> outputs,
         @Nullable Map<String, TsvValues> tsvValues,
+        @Nullable List<FailedBranch> failedBranches,
         List<Entry> files) {
     private static final String FORMAT = "spotline-output";
     private static final int VERSION = 1;
@@ -103,6 +105,10 @@ public record OutputManifest(
                 tsvValues == null || tsvValues.isEmpty()
                         ? null
                         : Collections.unmodifiableMap(new TreeMap<>(tsvValues));
+        failedBranches =
+                failedBranches == null || failedBranches.isEmpty()
+                        ? null
+                        : List.copyOf(failedBranches);
         files = List.copyOf(files);
         outputs.forEach(OutputManifest::checkPath);
     }
@@ -113,7 +119,7 @@ public record OutputManifest(
             List<String> outputs,
             Map<String, TsvValues> tsvValues,
             List<Entry> files) {
-        return new OutputManifest(FORMAT, VERSION, jobId, jobId, outputs, tsvValues, files);
+        return new OutputManifest(FORMAT, VERSION, jobId, jobId, outputs, tsvValues, null, files);
     }
 
     /** Describes {@code commit}, with objects relative to {@code baseUri}. */
@@ -159,6 +165,7 @@ public record OutputManifest(
                 hex.toHexDigits(commitHash.getAsLong()),
                 commit.outputs().stream().map(OutputCommit.Output::name).toList(),
                 tsvValues,
+                commit.failedBranches(),
                 files);
     }
 
@@ -232,6 +239,7 @@ public record OutputManifest(
                 commitId,
                 selectedNames,
                 tsvValues,
+                failedBranches,
                 files.stream()
                         .filter(
                                 file ->
@@ -265,6 +273,7 @@ public record OutputManifest(
                 commitId,
                 outputs,
                 tsvValues,
+                failedBranches,
                 newFiles);
     }
 

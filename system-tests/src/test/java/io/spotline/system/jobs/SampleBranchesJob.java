@@ -14,7 +14,7 @@ import java.util.List;
 /**
  * One branch for each of the comma-separated {@code samples}, whose numbers are in {@code
  * <input>/<sample>.txt}. The branch {@code gated} passes gate 0 of {@link GatedJob}, and the cohort
- * gate 1. The command of the branch {@code crashing} exits with the status {@code status}.
+ * gate 1. The command of the branch {@code crashing} ends with the shell command {@code crash}.
  */
 public final class SampleBranchesJob implements Job {
     record Row(String sample, long key, long value) {}
@@ -74,9 +74,10 @@ public final class SampleBranchesJob implements Job {
                         .join(table, Row.class, (row, _) -> row)
                         .sortByLong(Row::key);
         sums.writeTsv("sums");
-        String status = sample.equals("crashing") ? pipeline.getArgument("status", "1") : "0";
+        String end =
+                sample.equals("crashing") ? pipeline.getArgument("crash", "kill -SEGV $$") : "";
         Command command =
-                Command.create("sh", "-c", "cat reference.txt -; exit " + status)
+                Command.create("sh", "-c", "cat reference.txt -; " + end)
                         .withSideFiles(input + "/reference.txt");
         Command ownCommand =
                 Command.create("cat", "-", sample + ".txt", "reference.txt")

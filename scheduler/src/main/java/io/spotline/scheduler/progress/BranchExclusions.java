@@ -1,0 +1,136 @@
+package io.spotline.scheduler.progress;
+
+import io.spotline.plan.GraphSources;
+import io.spotline.protocol.message.BranchFailed;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.Source;
+import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.model.BranchRun;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.Task;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Lets a job continue without the branches that fail by their own input or code. */
+public final class BranchExclusions {
+    /**
+     * Bounds the records, the report and the manifest of a job with thousands of failed branches.
+     */
+    private static final int MAX_TEXT_LENGTH = 1000;
+
+    private final Lineage lineage;
+    private final Outbox outbox;
+
+    BranchExclusions(Lineage lineage, Outbox outbox) {
+        this.lineage = lineage;
+        this.outbox = outbox;
+    }
+
+    /**
+     * Stops the branch of {@code stage} and proposes its record, or returns why the job must fail.
+     */
+    Optional<Failure> excludeBranch(StageRun stage, Failure failure) {
+        BranchRun branch = stage.branch;
+        int maxCount = stage.job.submission.getOptions().getMaxFailedBranchCount();
+        if (branch == null || maxCount == 0) {
+            return Optional.of(failure);
+        }
+        if (stage.job.branches.countExcludedBranches() >= maxCount) {
+            return prependReason(
+                    "more branches have failed than --max-failed-branches " + maxCount + " allows",
+                    failure);
+        }
+        // Something that they share is then the likely cause.
+        if (branch.scatter.hasOneBranchLeft()) {
+            return prependReason("all branches of a scatter have failed", failure);
+        }
+        stage.job.branches.markFailing(branch);
+        stopTasks(branch);
+        outbox.proposeRecord(
+                stage.job.id,
+                MetadataRecord.newBuilder()
+                        .setBranchFailed(
+                                BranchFailed.newBuilder()
+                                        .setBranchIndex(branch.index)
+                                        .setFailure(
+                                                failure.toBuilder()
+                                                        .setBranchName(branch.name)
+                                                        .setMessage(
+                                                                abbreviateText(
+                                                                        failure.getMessage()))
+                                                        .setInput(
+                                                                abbreviateText(failure.getInput()))
+                                                        .setStackTrace(
+                                                                abbreviateText(
+                                                                        failure
+                                                                                .getStackTrace())))));
+        return Optional.empty();
+    }
+
+    private static Optional<Failure> prependReason(String reason, Failure failure) {
+        return Optional.of(
+                failure.toBuilder()
+                        .setMessage(reason + "; the last one: " + failure.getMessage())
+                        .build());
+    }
+
+    /** Keeps both ends, because a command's message ends in its last errors. */
+    private static String abbreviateText(String text) {
+        int endLength = MAX_TEXT_LENGTH / 2;
+        return text.codePointCount(0, text.length()) <= MAX_TEXT_LENGTH
+                ? text
+                : text.substring(0, text.offsetByCodePoints(0, endLength))
+                        + "..."
+                        + text.substring(text.offsetByCodePoints(text.length(), -endLength));
+    }
+
+    /**
+     * No partition of the branch is required any more, so its attempts are cancelled as unneeded.
+     */
+    private void stopTasks(BranchRun branch) {
+        branch.getStages().forEach(stage -> stage.partitions.forEach(lineage::markChanged));
+    }
+
+    /**
+     * Returns whether another branch, or a stage outside branches, reads a file of {@code task}.
+     */
+    public static boolean readsSharedFile(Task task) {
+        Source source = task.stage.plan.getSource();
+        if (task.stage.branch == null || source.getGlob().isEmpty()) {
+            return false;
+        }
+        Set<String> uris =
+                source.getTasks(task.index).getSplitsList().stream()
+                        .map(InputSplit::getUri)
+                        .collect(Collectors.toSet());
+        return GraphSources.streamSources(
+                        task.stage.job.submission.getGraph().toBuilder()
+                                .removeBranches(task.stage.branch.index)
+                                .build())
+                .flatMap(other -> other.getTasksList().stream())
+                .flatMap(other -> other.getSplitsList().stream())
+                .anyMatch(split -> uris.contains(split.getUri()));
+    }
+
+    /** Frees the branch's files, and lets the stages that gather the other branches start. */
+    public void applyFailure(JobRun job, BranchFailed record) {
+        BranchRun branch = job.branches.startBranch(record.getBranchIndex());
+        job.branches.markFailed(branch, record.getFailure());
+        stopTasks(branch);
+        for (StageRun stage : branch.getStages()) {
+            lineage.abandonStage(stage);
+            stage.copies.stopCopying();
+            job.retainedStages.remove(stage);
+            job.frontierStages.remove(stage);
+            job.obsoleteStages.add(stage);
+            job.failuresByWorker.values().forEach(failures -> failures.failedStages.remove(stage));
+        }
+        // The failures were not the fault of those machines.
+        job.failedMachineIds.clear();
+    }
+}

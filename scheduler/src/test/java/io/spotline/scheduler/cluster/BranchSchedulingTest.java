@@ -1,0 +1,377 @@
+package io.spotline.scheduler.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.BranchCounts;
+import io.spotline.protocol.message.BranchShape;
+import io.spotline.protocol.message.BranchTask;
+import io.spotline.protocol.message.CommitDecided;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.JobOptions;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.StageInput;
+import io.spotline.protocol.message.TaskFailed;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferKind;
+import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * The plan has a shared stage 0 and the cohort's sink 4. Each branch has a source (template 1), a
+ * gathered stage that reads it and the shared one (2), and a sink (3).
+ */
+class BranchSchedulingTest {
+    private static final int COHORT_INDEX = 4;
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private long sourceBytes = 1000;
+    private IntFunction<String> getUri = index -> "file:/input/" + index;
+
+    private static StageInput createInput(int stageIndex, InputKind kind) {
+        return StageInput.newBuilder().setStageIndex(stageIndex).setKind(kind).build();
+    }
+
+    private void submitJob(int branchCount, int maxFailedCount, PolicyKind policy) {
+        cluster.jobOptions =
+                JobOptions.newBuilder().setMaxFailedBranchCount(maxFailedCount).build();
+        cluster.graphEditor =
+                graph -> {
+                    graph.clearStages();
+                    graph.addStagesBuilder().setName("shared").getSourceBuilder().addTasksBuilder();
+                    graph.addStagesBuilder().setName("read").setIsTemplate(true);
+                    graph.addStagesBuilder()
+                            .setName("call")
+                            .setIsTemplate(true)
+                            .addInputs(createInput(0, InputKind.INPUT_KIND_BROADCAST));
+                    graph.addStagesBuilder()
+                            .setName("write")
+                            .setIsTemplate(true)
+                            .setOutputKind(OutputKind.OUTPUT_KIND_SINK)
+                            .setOutputName("files");
+                    graph.addStagesBuilder()
+                            .setName("cohort")
+                            .setOutputKind(OutputKind.OUTPUT_KIND_SINK)
+                            .setOutputName("cohort")
+                            .getGatherBuilder();
+                    graph.addScattersBuilder()
+                            .setBranchCount(branchCount)
+                            .setFirstTemplateIndex(1)
+                            .setTemplateCount(3)
+                            .addSharedStageIndexes(0);
+                    BranchShape.Builder shape =
+                            graph.addBranchShapesBuilder().addGatheredStageIndexes(1);
+                    shape.addStagesBuilder().setTemplateIndex(1).setSourceIndex(0);
+                    shape.addStagesBuilder()
+                            .setTemplateIndex(2)
+                            .addInputs(createInput(0, InputKind.INPUT_KIND_NARROW))
+                            .addInputs(createInput(-1, InputKind.INPUT_KIND_BROADCAST));
+                    shape.addStagesBuilder()
+                            .setTemplateIndex(3)
+                            .addInputs(createInput(0, InputKind.INPUT_KIND_NARROW));
+                    for (int index = 0; index < branchCount; index++) {
+                        graph.addBranchesBuilder()
+                                .setName("b" + index)
+                                .addSourcesBuilder()
+                                .setGlob(getUri.apply(index))
+                                .addTasksBuilder()
+                                .setEstimatedBytes(sourceBytes)
+                                .addSplitsBuilder()
+                                .setUri(getUri.apply(index));
+                    }
+                };
+        cluster.submitChain(1, 1, InputKind.INPUT_KIND_NARROW, policy);
+    }
+
+    private static boolean isInBranch(Lease lease, int branchIndex) {
+        return lease.task().hasBranch() && lease.task().getBranch().getBranchIndex() == branchIndex;
+    }
+
+    private static TaskFailed.Builder createFailure(FailureKind kind, boolean isTaskDefect) {
+        return TaskFailed.newBuilder()
+                .setKind(kind)
+                .setFailure(
+                        Failure.newBuilder().setMessage("damaged").setIsTaskDefect(isTaskDefect));
+    }
+
+    /**
+     * Finishes the leases for which {@code fails} is false, until the job ends or {@code isDone}
+     * accepts a lease.
+     */
+    private void runJob(
+            Predicate<Lease> fails, TaskFailed.Builder failure, Predicate<Lease> isDone) {
+        for (int step = 0;
+                step < 100_000 && !cluster.isCommitDecided() && cluster.findFailure().isEmpty();
+                step++) {
+            Lease lease = cluster.leases.peek();
+            if (lease == null) {
+                cluster.advanceTime(100_000);
+            } else if (isDone.test(lease)) {
+                return;
+            } else if (fails.test(lease)) {
+                cluster.failTask(lease, failure);
+            } else {
+                cluster.finishTask(lease, 1);
+            }
+        }
+    }
+
+    private void runUntil(Predicate<Lease> isDone) {
+        runJob(_ -> false, TaskFailed.newBuilder(), isDone);
+    }
+
+    private CommitDecided getCommit() {
+        return cluster.records.stream()
+                .filter(MetadataRecord::hasCommitDecided)
+                .findFirst()
+                .orElseThrow()
+                .getCommitDecided();
+    }
+
+    @Test
+    void finishesEarlierBranchesBeforeItStartsTheRest() {
+        cluster.addWorker(1, 4);
+        submitJob(200, 0, PolicyKind.LINEAGE);
+        runUntil(lease -> isInBranch(lease, 100));
+
+        JobReport report = cluster.createReport();
+        assertThat(report.getBranchCounts().getRunningCount()).isBetween(2, 16);
+        assertThat(report.getBranchCounts().getCompletedCount()).isGreaterThan(90);
+        assertThat(report.getStagesList()).hasSize(5);
+        assertThat(report.getStages(3).getBranchCounts().getCompletedCount()).isGreaterThan(90);
+        assertThat(cluster.leases).hasSizeGreaterThanOrEqualTo(4);
+    }
+
+    @Test
+    void startsOnlyBranchesThatFitTheDisks() {
+        sourceBytes = 1L << 30;
+        cluster.registerWorker(cluster.createRegistration(1, 16).setDiskBudgetBytes(8L << 30));
+        submitJob(50, 0, PolicyKind.LINEAGE);
+        assertThat(cluster.createReport().getBranchCounts().getRunningCount()).isEqualTo(3);
+
+        // The first branch shows that its stages are small.
+        runUntil(lease -> isInBranch(lease, 10));
+        assertThat(cluster.createReport().getBranchCounts().getRunningCount()).isGreaterThan(8);
+    }
+
+    @Test
+    void deletesSharedStageOnlyAfterTheLastBranch() {
+        cluster.addWorker(1, 1);
+        submitJob(20, 0, PolicyKind.LINEAGE);
+        runUntil(lease -> lease.getStageIndex() == COHORT_INDEX);
+        assertThat(cluster.deletedKeys).noneMatch(key -> key.getStageIndex() == 0);
+        assertThat(cluster.leases.element().task().getStageInputsList())
+                .extracting(StageInput::getStageIndex)
+                .containsExactlyElementsOf(
+                        IntStream.range(0, 20).mapToObj(index -> 6 + 3 * index).toList());
+    }
+
+    @Test
+    void rebuildsOnlyLineageOfLostBranch() {
+        cluster.addWorker(1, 1);
+        submitJob(20, 0, PolicyKind.LINEAGE);
+        runUntil(lease -> isInBranch(lease, 10));
+        cluster.addWorker(2, 1);
+        Lease lost =
+                cluster.leases.stream()
+                        .filter(lease -> lease.workerId() == 2)
+                        .findFirst()
+                        .orElseThrow();
+        cluster.finishTask(lost, 1);
+        cluster.removeWorker(2);
+        runUntil(_ -> false);
+        assertThat(cluster.createReport().getRebuiltPartitionCount()).isEqualTo(1);
+        assertThat(getCommit().getOutputs(0).getObjectIdsList()).hasSize(20);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FAILURE_KIND_FATAL", "FAILURE_KIND_TASK"})
+    void commitsWithoutFailedBranch(FailureKind kind) {
+        cluster.addWorker(1, 2);
+        submitJob(5, 1, PolicyKind.LINEAGE);
+        Predicate<Lease> fails =
+                lease -> isInBranch(lease, 1) && lease.task().getBranch().getTemplateIndex() == 2;
+        runJob(fails, createFailure(kind, true), lease -> lease.getStageIndex() == COHORT_INDEX);
+        assertThat(cluster.leases.element().task().getStageInputsList())
+                .extracting(StageInput::getStageIndex)
+                .containsExactly(6, 12, 15, 18);
+        assertThat(cluster.deletedKeys).anyMatch(key -> key.getStageIndex() == 8);
+        runUntil(_ -> false);
+        assertThat(getCommit().getOutputs(0).getObjectIdsList()).hasSize(4);
+        assertThat(getCommit().getFailedBranchesList())
+                .extracting(Failure::getBranchName)
+                .containsExactly("b1");
+    }
+
+    private String findFailureMessage(
+            int branchCount,
+            int maxFailedCount,
+            Predicate<Lease> fails,
+            TaskFailed.Builder failure) {
+        cluster.addWorker(1, 2);
+        submitJob(branchCount, maxFailedCount, PolicyKind.LINEAGE);
+        runJob(fails, failure, _ -> false);
+        return cluster.findFailure().orElseThrow().getMessage();
+    }
+
+    @Test
+    void failsJobBeyondTheLimit() {
+        assertThat(
+                        findFailureMessage(
+                                5,
+                                1,
+                                lease -> isInBranch(lease, 1) || isInBranch(lease, 3),
+                                createFailure(FailureKind.FAILURE_KIND_FATAL, true)))
+                .contains("--max-failed-branches 1", "damaged");
+        assertThat(cluster.findFinalReport().orElseThrow().getFailedBranchesList()).hasSize(1);
+    }
+
+    @Test
+    void failsJobIfAllBranchesFail() {
+        assertThat(
+                        findFailureMessage(
+                                3,
+                                10,
+                                lease -> lease.task().hasBranch(),
+                                createFailure(FailureKind.FAILURE_KIND_FATAL, true)))
+                .contains("all branches");
+    }
+
+    @Test
+    void failsJobForFailureThatDependsOnMachine() {
+        assertThat(
+                        findFailureMessage(
+                                3,
+                                1,
+                                lease -> isInBranch(lease, 1),
+                                createFailure(FailureKind.FAILURE_KIND_TASK, false)))
+                .isEqualTo("damaged");
+        assertThat(cluster.findFailure().orElseThrow().getBranchName()).isEqualTo("b1");
+    }
+
+    @Test
+    void failsJobForDamagedFileOfSeveralBranches() {
+        getUri = index -> "file:/input/" + index / 2;
+        assertThat(
+                        findFailureMessage(
+                                4,
+                                2,
+                                lease -> isInBranch(lease, 0) || isInBranch(lease, 1),
+                                createFailure(FailureKind.FAILURE_KIND_FATAL, true)))
+                .isEqualTo("damaged");
+    }
+
+    @Test
+    void failsJobForFailedRebuild() {
+        cluster.addWorker(1, 1);
+        submitJob(5, 5, PolicyKind.LINEAGE);
+        runUntil(lease -> lease.getStageIndex() == COHORT_INDEX);
+        cluster.removeWorker(1);
+        cluster.addWorker(2, 1);
+        runJob(
+                lease -> isInBranch(lease, 1),
+                createFailure(FailureKind.FAILURE_KIND_FATAL, true),
+                _ -> false);
+        assertThat(cluster.findFailure()).isPresent();
+        assertThat(cluster.records).noneMatch(MetadataRecord::hasBranchFailed);
+    }
+
+    @Test
+    void savesGatheredStageOfExpensiveBranchAndDeletesItsInputs() {
+        cluster.addWorker(1, 1);
+        submitJob(1000, 0, PolicyKind.ADAPTIVE);
+        cluster.computeMicros = 60_000_000;
+        cluster.advanceTime(60_000_000);
+        runUntil(lease -> isInBranch(lease, 3));
+        Transfer upload =
+                cluster.transfersByWorkerId.getOrDefault(1L, List.of()).stream()
+                        .filter(
+                                transfer ->
+                                        transfer.getKind() == TransferKind.TRANSFER_KIND_UPLOAD
+                                                && !transfer.getStoreCopy()
+                                                && transfer.getKey().getStageIndex() > 0)
+                        .findFirst()
+                        .orElseThrow();
+        assertThat(upload.getKey().getStageIndex()).isEqualTo(6);
+
+        cluster.reportEvent(
+                1,
+                WorkerEvent.newBuilder()
+                        .setTransferFinished(
+                                TransferFinished.newBuilder()
+                                        .setTransferId(upload.getTransferId())
+                                        .setKind(upload.getKind())
+                                        .setOutcome(TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED)
+                                        .setPartition(
+                                                PartitionInfo.newBuilder()
+                                                        .setKey(upload.getKey())
+                                                        .setDigest(1)
+                                                        .setObjectId(upload.getTransferId()))));
+        assertThat(cluster.deletedKeys).anyMatch(key -> key.getStageIndex() == 5);
+        assertThat(cluster.createReport().getDecisionsList())
+                .allMatch(decision -> decision.getStageIndexes(0) <= COHORT_INDEX);
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void excludesOnlyDamagedBranchesUnderLossesOfWorkersAndLeaders(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Set<Long> workerIds = new LinkedHashSet<>(List.of(1L, 2L, 3L));
+        workerIds.forEach(workerId -> cluster.addWorker(workerId, 2));
+        submitJob(30, 3, random.nextBoolean() ? PolicyKind.LINEAGE : PolicyKind.ADAPTIVE);
+        for (int step = 0; step < 20_000 && !cluster.isCommitDecided(); step++) {
+            if (step < 150 && random.nextInt(25) == 0) {
+                if (random.nextBoolean()) {
+                    cluster.replaceLeader();
+                    workerIds.forEach(workerId -> cluster.addWorker(workerId, 2));
+                } else {
+                    cluster.removeWorker(workerIds.iterator().next());
+                    workerIds.remove(workerIds.iterator().next());
+                    workerIds.add(10L + step);
+                    cluster.addWorker(10L + step, 2);
+                }
+            } else if (cluster.leases.isEmpty()) {
+                cluster.advanceTime(100_000);
+            } else {
+                Lease lease =
+                        List.copyOf(cluster.leases).get(random.nextInt(cluster.leases.size()));
+                BranchTask branch = lease.task().getBranch();
+                if (branch.getBranchIndex() % 10 == 5
+                        && branch.getShapeStageIndex() == branch.getBranchIndex() / 10) {
+                    cluster.failTask(lease, createFailure(FailureKind.FAILURE_KIND_TASK, true));
+                } else {
+                    cluster.finishTask(lease, 1);
+                }
+            }
+        }
+        assertThat(getCommit().getFailedBranchesList())
+                .extracting(Failure::getBranchName)
+                .containsExactly("b5", "b15", "b25");
+        assertThat(getCommit().getOutputs(0).getObjectIdsList()).hasSize(27);
+        assertThat(cluster.createReport().getStages(1).getBranchCounts())
+                .isEqualTo(
+                        BranchCounts.newBuilder().setCompletedCount(27).setFailedCount(3).build());
+    }
+
+    static IntStream generateSeeds() {
+        return IntStream.range(0, 50);
+    }
+}
