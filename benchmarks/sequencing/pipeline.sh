@@ -50,9 +50,26 @@ mark_duplicates() {
   rm "work/$1".*.bam
 }
 
+# Arguments: the region's index, the region and the sample.
 call_region() {
-  bcftools mpileup --no-version -Ou -a AD,DP -f "$reference" -r "$2" "${@:3}" 2>>work/bcftools.log |
-    bcftools call --no-version -mv -Ob -o "work/$1.bcf" 2>>work/bcftools.log
+  bcftools mpileup --no-version -Ou -a AD,DP --gvcf 1 -f "$reference" -r "$2" "bams/$3.bam" 2>>work/bcftools.log |
+    bcftools call --no-version -m --gvcf 1 -Ob -o "work/$1.$3.gvcf" 2>>work/bcftools.log
+}
+
+# Arguments: the region's index, the region and the samples.
+merge_region() {
+  local files=("${@:3}")
+  files=("${files[@]/#/work/$1.}")
+  files=("${files[@]/%/.gvcf}")
+  if ((${#files[@]} > 1)); then
+    bcftools merge --no-version --no-index --gvcf "$reference" -Ou "${files[@]}" 2>>work/bcftools.log
+  else
+    cat "${files[@]}"
+  fi | bcftools view --no-version --min-ac 1 -Ob -o "work/$1.bcf"
+}
+
+list_regions() {
+  awk -v step="$region_length" '{ for (start = 0; start < $2; start += step) printf "%06d %s:%d-%d\n", count++, $1, start + 1, start + step }' "$reference.fai"
 }
 
 mapfile -t samples < <(list_lanes | awk '!seen[$1]++ { print $1 }')
@@ -68,9 +85,8 @@ echo "alignment_end_seconds=$SECONDS"
 
 printf "%s $((core_count / ${#samples[@]} + 1))\n" "${samples[@]}" | run_in_parallel mark_duplicates "$core_count"
 
-awk -v step="$region_length" -v bams="$(printf ' bams/%s.bam' "${samples[@]}")" \
-  '{ for (start = 0; start < $2; start += step) printf "%06d %s:%d-%d%s\n", count++, $1, start + 1, start + step, bams }' \
-  "$reference.fai" | run_in_parallel call_region "$core_count"
+for sample in "${samples[@]}"; do list_regions | sed "s/\$/ $sample/"; done | run_in_parallel call_region "$core_count"
+list_regions | sed "s/\$/ ${samples[*]}/" | run_in_parallel merge_region "$core_count"
 bcftools concat --no-version --threads "$core_count" -Oz -o variants.vcf.gz work/*.bcf 2>>work/bcftools.log
 bcftools index --tbi variants.vcf.gz
 rm -r work

@@ -26,6 +26,7 @@ class SequencingInputsTest {
                     .collect(Collectors.joining());
 
     @TempDir private Path directory;
+    private String otherRows = "";
 
     @Test
     void callsVariantOnContigWithColon() throws Exception {
@@ -46,6 +47,22 @@ class SequencingInputsTest {
         assertThat(callVariants("c", "-6", GENOME.substring(0, 100))).endsWith("FORMAT\tS1\n");
     }
 
+    @Test
+    void givesMissingGenotypeToSampleWithoutReads() throws Exception {
+        Files.writeString(directory.resolve("empty1.fq"), "");
+        Files.writeString(directory.resolve("empty2.fq"), "");
+        otherRows = "S0,empty1.fq,empty2.fq\n";
+        String read =
+                GENOME.substring(0, 50)
+                        + (GENOME.charAt(50) == 'A' ? 'C' : 'A')
+                        + GENOME.substring(51, 100);
+
+        assertThat(callVariants("c", "", read))
+                .contains("FORMAT\tS0\tS1\n")
+                .containsPattern("\nc\t51\t.*\t\\./\\.[^\t]*\t1/1");
+        assertThat(directory.resolve("output/bams/S0.bam")).isNotEmptyFile();
+    }
+
     private String callVariants(String contig, String indexOption, String read) throws Exception {
         assumeTrue(
                 Stream.of("bwa", "samtools", "bcftools").allMatch(TestFiles::isOnPath),
@@ -64,7 +81,9 @@ class SequencingInputsTest {
         }
         Files.writeString(directory.resolve("1.fq"), firstReads);
         Files.writeString(directory.resolve("2.fq"), secondReads);
-        Files.writeString(directory.resolve("s.csv"), "sample,fastq_1,fastq_2\nS1,1.fq,2.fq\n");
+        Files.writeString(
+                directory.resolve("s.csv"),
+                "sample,fastq_1,fastq_2\n" + otherRows + "S1,1.fq,2.fq\n");
         Process indexer =
                 new ProcessBuilder(
                                 "sh",

@@ -1,177 +1,123 @@
 package io.spotline.examples.sequencing;
 
 import static io.spotline.api.CommandCall.STANDARD_STREAM;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spotline.api.Command;
+import io.spotline.api.Branches;
 import io.spotline.api.CommandCall;
 import io.spotline.api.Dataset;
-import io.spotline.api.Emitter;
 import io.spotline.api.Job;
-import io.spotline.api.MalformedRecordException;
 import io.spotline.api.Pipeline;
-import io.spotline.examples.sequencing.Settings.Lane;
-import io.spotline.genomics.BamFormat;
-import io.spotline.genomics.BamOutput;
-import io.spotline.genomics.FastqBatchFormat;
-import io.spotline.genomics.FastqBlock;
-import io.spotline.genomics.SamRecord;
+import io.spotline.examples.sequencing.SampleBranch.RegionCalls;
+import io.spotline.examples.sequencing.SampleBranch.Results;
 import io.spotline.genomics.VcfFormat;
 import io.spotline.genomics.VcfItem;
 import io.spotline.genomics.VcfOutput;
 import io.spotline.genomics.VcfRecord;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /**
- * From a sample sheet to a BAM file per sample, a joint VCF file and a Parquet QC table, with bwa,
- * samtools and bcftools. docs/sequencing-pipeline.md describes the arguments.
+ * From a sample sheet to a BAM file per sample, a VCF file of the cohort and a Parquet QC table,
+ * with bwa, samtools and bcftools. docs/sequencing-pipeline.md describes the arguments.
  */
 public final class SequencingPipeline implements Job {
-    private static final String ALIGN_SCRIPT =
+    // bcftools merge refuses a single file.
+    private static final String MERGE_SCRIPT =
             """
-            bwa mem -K 100000000 -t "$1" -R "@RG\\tID:$3\\tSM:$3" "$2" r1.fq r2.fq |
-                samtools fixmate -m -u - -""";
-    private static final String CALL_SCRIPT =
-            """
-            bcftools mpileup --no-version -Ou -a AD,DP -f "$1" -T region.tsv *.sam |
-                bcftools call --no-version -mv""";
-
-    record Batch(Lane lane, long index) {}
-
-    record Block(Lane lane, boolean isFirstMate, FastqBlock reads) {}
-
-    record SampleContig(String sample, String contig) {}
-
-    record ReadOrder(int position, boolean isReverse, String name) {}
-
-    record RegionRead(String region, Read read) {}
+            if [ -e 000001.gvcf ]; then bcftools merge --no-version --no-index --gvcf "$1" -Ou *.gvcf; else cat 000000.gvcf; fi |
+                bcftools view --no-version --min-ac 1""";
 
     @Override
     public void define(Pipeline pipeline) {
         Settings settings = Settings.readSettings(pipeline);
-        Dataset<Read> reads = markDuplicates(alignReads(pipeline, settings), settings);
-        reads.toFilePerKey("bams", Read::sample)
-                .withKeys(settings.listSamples())
-                .map(SamRecord.class, Read::alignment)
-                .write(new BamOutput(settings::createHeader));
-        callVariants(reads, settings)
+        Branches<Results> branches =
+                pipeline.scatter(
+                        Sample.loadSamples(pipeline),
+                        Sample::name,
+                        sample -> new SampleBranch(sample, settings).defineBranch(pipeline));
+
+        Dataset<SampleQc> qc = branches.gather(SampleQc.class, Results::qc);
+        qc.toFile("qc").writeParquet();
+        mergeCalls(qc, branches.gather(RegionCalls.class, Results::calls), settings)
                 .toFile("variants")
                 .withHeaders(VcfItem::header)
                 .map(VcfRecord.class, VcfItem::record)
-                .write(new VcfOutput(_ -> settings.createVcfHeader()));
-        reads.map(SampleQc.class, SampleQc::countRead)
-                .named("count reads")
-                .keyBy(String.class, SampleQc::sample)
-                .reduceByKey(SampleQc::addCounts)
-                .toFile("qc")
-                .writeParquet();
+                .write(new VcfOutput());
     }
 
-    /** bwa's results depend on its batches, so read counts alone define them. */
-    private static Dataset<Read> alignReads(Pipeline pipeline, Settings settings) {
-        // The index has .amb, .ann, .bwt, .pac, .sa and sometimes .alt; after .64 with index -6.
-        Command bwa =
-                createScript(ALIGN_SCRIPT, settings)
-                        .withSideFiles(settings.reference() + ".[6abps]*")
-                        .withCores(settings.alignerCoreCount())
-                        .withMemoryBytes(settings.alignerMemoryBytes());
-        FastqBatchFormat format = new FastqBatchFormat(settings.batchPairCount());
-        return settings.lanes().stream()
-                .map(lane -> readLane(pipeline, lane, format))
-                .reduce(Dataset::union)
-                .orElseThrow()
-                .named("batches")
-                .keyBy(Batch.class, block -> new Batch(block.lane(), block.reads().batchIndex()))
-                .pipeByKey(
-                        bwa,
-                        Read.class,
-                        (batch, blocks, call, output) -> {
-                            String sample = batch.lane().sample();
-                            writeMates(call, batch.lane(), blocks);
-                            call.runCommand("" + bwa.coreCount(), settings.getLocalFasta(), sample);
-                            emitReads(call, sample, output);
-                        })
-                .named("bwa mem");
-    }
-
-    private static Dataset<Block> readLane(Pipeline pipeline, Lane lane, FastqBatchFormat format) {
-        return pipeline.read(lane.fastq1(), format)
-                .map(Block.class, reads -> new Block(lane, true, reads))
-                .union(
-                        pipeline.read(lane.fastq2(), format)
-                                .map(Block.class, reads -> new Block(lane, false, reads)));
-    }
-
-    /** bwa checks the mates' names, but only warns if one file has fewer reads. */
-    private static void writeMates(CommandCall call, Lane lane, Iterable<Block> blocks)
-            throws IOException {
-        OutputStream first = call.createFile("r1.fq");
-        OutputStream second = call.createFile("r2.fq");
-        long unpairedCount = 0;
-        for (Block block : blocks) {
-            (block.isFirstMate() ? first : second).write(block.reads().text());
-            unpairedCount += (block.isFirstMate() ? 1L : -1L) * block.reads().readCount();
-        }
-        if (unpairedCount != 0) {
-            throw new MalformedRecordException("the files of " + lane + " differ in read count");
-        }
-    }
-
-    private static Dataset<Read> markDuplicates(Dataset<Read> reads, Settings settings) {
-        return reads.keyBy(
-                        SampleContig.class,
-                        read -> new SampleContig(read.sample(), read.alignment().contig()))
-                .orderValuesBy(ReadOrder.class, read -> computeOrder(read.alignment()))
-                .pipeByKey(
-                        createScript("samtools markdup -u *.sam -", settings),
-                        Read.class,
-                        (key, values, call, output) -> {
-                            SamFiles files = new SamFiles(call, settings, List.of(key.sample()));
-                            values.forEach(files::writeRead);
-                            call.runCommand();
-                            emitReads(call, key.sample(), output);
-                        })
-                .named("samtools markdup");
-    }
-
-    /** A read goes to each region that it overlaps. Each sample's reads stay in sorted order. */
-    private static Dataset<VcfItem> callVariants(Dataset<Read> reads, Settings settings) {
-        return reads.flatMap(
-                        RegionRead.class,
-                        (read, output) ->
-                                read.emitRegions(
-                                        settings.regionLength(),
-                                        region -> output.emit(new RegionRead(region, read))))
-                .named("regions")
-                .keyBy(String.class, RegionRead::region)
-                .pipeByKey(
-                        createScript(CALL_SCRIPT, settings)
-                                .withSideFiles(settings.reference() + "{,.fai}"),
+    /**
+     * The cohort's samples are those of {@code qc}, because the sheet also has the failed ones.
+     * Each region first gets a record without calls for each of them, which fixes their order.
+     */
+    private static Dataset<VcfItem> mergeCalls(
+            Dataset<SampleQc> qc, Dataset<RegionCalls> calls, Settings settings) {
+        return qc.<RegionCalls>flatMap(
+                        RegionCalls.class,
+                        (row, output) ->
+                                settings.contigs()
+                                        .getContigs()
+                                        .forEach(
+                                                contig ->
+                                                        settings.emitRegions(
+                                                                contig.name(),
+                                                                1,
+                                                                contig.length(),
+                                                                region ->
+                                                                        output.emit(
+                                                                                new RegionCalls(
+                                                                                        region,
+                                                                                        row
+                                                                                                .sample(),
+                                                                                        new byte
+                                                                                                [0])))))
+                .named("samples by region")
+                .union(calls)
+                .keyBy(String.class, RegionCalls::region)
+                .<VcfItem>pipeByKey(
+                        settings.createScriptWithFasta(MERGE_SCRIPT),
                         VcfItem.class,
-                        (region, values, call, output) -> {
-                            SamFiles files = new SamFiles(call, settings, settings.listSamples());
-                            values.forEach(value -> files.writeRead(value.read()));
-                            call.writeLines("region.tsv", List.of(region), line -> line);
+                        (_, regionCalls, call, output) -> {
+                            writeGvcfFiles(call, regionCalls, settings);
                             call.runCommand(settings.getLocalFasta());
                             call.readFile(STANDARD_STREAM, new VcfFormat().includeHeader(), output);
                         })
-                .named("bcftools call");
+                .named("bcftools merge");
     }
 
-    private static ReadOrder computeOrder(SamRecord read) {
-        return new ReadOrder(read.position(), (read.flags() & 0x10) != 0, read.readName());
-    }
-
-    private static void emitReads(CommandCall call, String sample, Emitter<Read> output)
+    /**
+     * Writes one file per sample, which has only a header if the sample has no read in the region.
+     */
+    private static void writeGvcfFiles(
+            CommandCall call, Iterable<RegionCalls> regionCalls, Settings settings)
             throws IOException {
-        call.readFile(
-                STANDARD_STREAM, new BamFormat(), read -> output.emit(new Read(sample, read)));
+        Map<String, String> unwrittenFilesBySample = new LinkedHashMap<>();
+        for (RegionCalls calls : regionCalls) {
+            if (calls.bcf().length == 0) {
+                unwrittenFilesBySample.put(
+                        calls.sample(), "%06d.gvcf".formatted(unwrittenFilesBySample.size()));
+            } else {
+                writeFile(
+                        call,
+                        Objects.requireNonNull(unwrittenFilesBySample.remove(calls.sample())),
+                        calls.bcf());
+            }
+        }
+        for (Map.Entry<String, String> file : unwrittenFilesBySample.entrySet()) {
+            writeFile(
+                    call,
+                    file.getValue(),
+                    settings.createVcfHeader(file.getKey()).getText().getBytes(UTF_8));
+        }
     }
 
-    /** The arguments of {@code runCommand} become the script's {@code $1}, {@code $2} and so on. */
-    private static Command createScript(String script, Settings settings) {
-        return Command.create("bash", "-o", "pipefail", "-c", script, "bash")
-                .withTimeout(settings.commandTimeout());
+    private static void writeFile(CommandCall call, String fileName, byte[] content)
+            throws IOException {
+        try (OutputStream file = call.createFile(fileName)) {
+            file.write(content);
+        }
     }
 }

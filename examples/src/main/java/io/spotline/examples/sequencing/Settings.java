@@ -1,17 +1,19 @@
 package io.spotline.examples.sequencing;
 
+import io.spotline.api.Command;
+import io.spotline.api.Emitter;
 import io.spotline.api.Pipeline;
 import io.spotline.examples.Arguments;
 import io.spotline.genomics.SamHeader;
 import io.spotline.genomics.VcfHeader;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
-/** The arguments of {@link SequencingPipeline}. The defaults suit {@link GenerateSamples}. */
+/**
+ * The arguments of {@link SequencingPipeline}, except the sample sheet, on which no branch may
+ * depend. The defaults suit {@link GenerateSamples}.
+ */
 record Settings(
-        List<Lane> lanes,
         String reference,
         SamHeader contigs,
         int batchPairCount,
@@ -20,43 +22,9 @@ record Settings(
         long alignerMemoryBytes,
         Duration commandTimeout) {
 
-    /** One row of the sample sheet. Its files are relative to the sheet, or absolute. */
-    record Lane(String sample, String fastq1, String fastq2) {
-        Lane {
-            // The name becomes a part of bwa's read group, in which a backslash is an escape.
-            if (sample == null
-                    || !sample.matches("[\\w.+-]+")
-                    || fastq1 == null
-                    || fastq2 == null) {
-                throw new IllegalArgumentException(
-                        "each row needs fastq_1, fastq_2, and a sample of letters, digits and _.+-");
-            }
-        }
-    }
-
     static Settings readSettings(Pipeline pipeline) {
-        String sheet = pipeline.getArgument("sheet");
-        List<Lane> lanes =
-                pipeline.loadCsv(sheet, Lane.class, ',').stream()
-                        .map(
-                                row ->
-                                        new Lane(
-                                                row.sample(),
-                                                resolveFile(sheet, row.fastq1()),
-                                                resolveFile(sheet, row.fastq2())))
-                        .toList();
-        if (lanes.isEmpty()) {
-            throw new IllegalArgumentException("sheet=" + sheet + " has no rows");
-        }
-        Set<String> files = new HashSet<>();
-        for (Lane lane : lanes) {
-            if (!files.add(lane.fastq1()) || !files.add(lane.fastq2())) {
-                throw new IllegalArgumentException("sheet=" + sheet + " repeats a file in " + lane);
-            }
-        }
         String reference = pipeline.getArgument("reference");
         return new Settings(
-                lanes,
                 reference,
                 SamHeader.parseFastaIndex(pipeline.loadText(reference + ".fai")),
                 readCount(pipeline, "batch_pairs", 5000),
@@ -70,26 +38,39 @@ record Settings(
         return contigs.addReadGroup(sample, sample);
     }
 
-    /** bcftools adds the other lines, but never runs if no read is mapped. */
-    VcfHeader createVcfHeader() {
+    VcfHeader createVcfHeader(String sample) {
         return VcfHeader.parseHeader("")
                 .addContigs(contigs.getContigs())
-                .withSamples(listSamples());
+                .withSamples(List.of(sample));
     }
 
-    List<String> listSamples() {
-        return lanes.stream().map(Lane::sample).distinct().toList();
+    /**
+     * Emits each region that overlaps the positions from {@code first} to {@code last}, as a line
+     * of a bcftools targets file. The form {@code chr1:1-500} is ambiguous for a contig with a
+     * colon.
+     */
+    void emitRegions(String contig, long first, long last, Emitter<String> output) {
+        for (long start = (first - 1) / regionLength * regionLength + 1;
+                start <= last;
+                start += regionLength) {
+            output.emit(contig + "\t" + start + "\t" + (start + regionLength - 1));
+        }
+    }
+
+    /** The arguments of {@code runCommand} become the script's {@code $1}, {@code $2} and so on. */
+    Command createScript(String script) {
+        return Command.create("bash", "-o", "pipefail", "-c", script, "bash")
+                .withTimeout(commandTimeout);
+    }
+
+    /** Like {@link #createScript}, for a script that reads {@link #getLocalFasta}. */
+    Command createScriptWithFasta(String script) {
+        return createScript(script).withSideFiles(reference + "{,.fai}");
     }
 
     /** Returns the reference's path in a command's working directory. */
     String getLocalFasta() {
         return "./" + reference.substring(reference.lastIndexOf('/') + 1);
-    }
-
-    private static String resolveFile(String sheet, String file) {
-        return file.startsWith("/") || file.contains("://")
-                ? file
-                : sheet.substring(0, sheet.lastIndexOf('/') + 1) + file;
     }
 
     private static int readCount(Pipeline pipeline, String name, int defaultValue) {

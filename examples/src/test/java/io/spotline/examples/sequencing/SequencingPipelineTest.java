@@ -70,6 +70,6 @@ class SequencingPipelineTest {
     void countsNoBasesOfEmptyRead() {
         byte[] absent = {'*'};
         SamRecord read = new SamRecord("r", 4, "*", 0, 0, "*", "*", 0, 0, absent, absent, "");
-        assertThat(SampleQc.countRead(new Read("S1", read)).baseCount()).isZero();
+        assertThat(SampleQc.countRead("S1", read).baseCount()).isZero();
     }
 }
