@@ -158,6 +158,6 @@ class BranchesIT {
     }
 
     private static long countLines(String sample) {
-        return 100 + Math.floorMod(sample.hashCode(), 100);
+        return 100L + Math.floorMod(sample.hashCode(), 100);
     }
 }

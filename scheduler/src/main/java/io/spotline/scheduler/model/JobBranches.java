@@ -221,7 +221,7 @@ public final class JobBranches {
         branch.state = BranchRun.State.FAILED;
         failuresByBranchIndex.put(branch.index, failure);
         for (StageRun stage : branch.stages) {
-            job.usedStageCount -= stage.isCompleted() || stage.isUnused() ? 0 : 1;
+            job.removeIncompleteStage(stage);
             branch.scatter.unresolvedSlotCount -= stage.isResolved() ? 0 : countInitialSlots(stage);
             branch.scatter.gatherStages.forEach(
                     gatherStage -> gatherStage.disconnectGatheredInput(stage));

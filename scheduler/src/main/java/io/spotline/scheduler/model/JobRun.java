@@ -256,6 +256,11 @@ public final class JobRun {
         return micros;
     }
 
+    /** Call when {@code stage} is excluded. If it has completed, it stays in both counts. */
+    void removeIncompleteStage(StageRun stage) {
+        usedStageCount -= stage.isCompleted() || stage.isUnused() ? 0 : 1;
+    }
+
     /** Call when the conditional {@code stage} has turned out to run. */
     void addUsedStage(StageRun stage) {
         usedStageCount++;

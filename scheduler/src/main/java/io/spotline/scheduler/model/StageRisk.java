@@ -28,4 +28,10 @@ public final class StageRisk {
 
     /** The time of the last evaluation, if they waited then; otherwise 0. */
     public long lastBlockingMicros;
+
+    /**
+     * In a branch: the work of the stage and its ancestors since the last one that is copied or
+     * saved.
+     */
+    public double branchChainSeconds;
 }

@@ -68,7 +68,7 @@ final class BranchPolicy {
                     exposureSeconds);
         }
         copyPolicy.setCopyCount(stage, copyCount);
-        stage.risk.lossChainSeconds = copyCount > 1 || isSaved ? 0 : chainSeconds;
+        stage.risk.branchChainSeconds = copyCount > 1 || isSaved ? 0 : chainSeconds;
     }
 
     /**
@@ -78,7 +78,7 @@ final class BranchPolicy {
         return model.estimateWorkSeconds(stage)
                 + stage.inputs.stream()
                         .filter(input -> input.branch != null)
-                        .mapToDouble(input -> input.risk.lossChainSeconds)
+                        .mapToDouble(input -> input.risk.branchChainSeconds)
                         .sum();
     }
 
