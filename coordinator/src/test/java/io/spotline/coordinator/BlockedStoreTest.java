@@ -5,7 +5,10 @@ import static io.spotline.coordinator.ScriptedWorker.createRegistration;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.message.SubmitRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -77,7 +81,6 @@ class BlockedStoreTest extends SingleMemberFixture {
     }
 
     @Test
-    @ExpectedToFail("Only an exception gives a publication a stall reason.")
     void reportsAStallWhileTheOutputMountBlocks() throws Exception {
         String jobId = group.submitJob("output");
         CompletableFuture<Boolean> mountResumption = new CompletableFuture<>();
@@ -103,6 +106,38 @@ class BlockedStoreTest extends SingleMemberFixture {
         assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
 
         assertThat(stallReason).contains("the output");
+    }
+
+    @Test
+    void servesOtherRoutesWhileSubmissionsBlock() throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        CountDownLatch mountLatch = new CountDownLatch(1);
+        AtomicInteger blockedCount = new AtomicInteger();
+        group.store.lookupListener =
+                _ -> {
+                    if (isCalledBy("SubmissionPlanner")) {
+                        blockedCount.incrementAndGet();
+                        mountLatch.await();
+                    }
+                };
+        SubmitRequest body = request.build();
+        List<Future<String>> jobIds = new ArrayList<>();
+        try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                while (jobIds.size() < 50) {
+                    jobIds.add(clients.submit(() -> group.submitJob(body.toBuilder())));
+                }
+                waitUntil("the route has no free thread", () -> blockedCount.get() >= 32);
+
+                assertThat(group.listJobIds()).isEmpty();
+                assertThat(blockedCount).hasValue(32);
+            } finally {
+                mountLatch.countDown();
+            }
+        }
+        for (Future<String> jobId : jobIds) {
+            assertThat(group.listJobIds()).containsExactly(jobId.get());
+        }
     }
 
     /** Calls {@code request} while 16 probes block. Later probes reach the store. */

@@ -248,7 +248,7 @@ class SubmissionTest extends SingleMemberFixture {
         try (Socket socket =
                 new Socket(InetAddress.getLoopbackAddress(), group.addresses.getFirst().port())) {
             String head =
-                    "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                    "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
                             .formatted(route, group.credentials.getApiToken(), bodyBytes);
             socket.setSoTimeout(60_000);
             socket.getOutputStream().write(head.getBytes(UTF_8));
@@ -266,7 +266,7 @@ class SubmissionTest extends SingleMemberFixture {
         try (Socket socket =
                 new Socket(InetAddress.getLoopbackAddress(), group.addresses.getFirst().port())) {
             String head =
-                    "POST /v1/jobs HTTP/1.1\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
+                    "POST /v1/jobs HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
                             .formatted(group.credentials.getApiToken(), body.length);
             socket.setSoTimeout(60_000);
             socket.getOutputStream().write(head.getBytes(UTF_8));
@@ -288,7 +288,7 @@ class SubmissionTest extends SingleMemberFixture {
                 byte[] chunk = new byte[1 << 20];
                 int chunkCount = 560;
                 String head =
-                        "PUT /v1/jars/%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
+                        "PUT /v1/jars/%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
                                 .formatted(
                                         "a".repeat(64),
                                         members.credentials.getApiToken(),

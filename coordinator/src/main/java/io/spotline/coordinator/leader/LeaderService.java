@@ -226,14 +226,17 @@ public final class LeaderService {
                 .setIsCommitAbandoned(true);
     }
 
-    /** Waits up to {@code waitTime} for the job to end. */
-    public JobReport getJob(long jobId, Duration waitTime)
+    /** Waits up to {@code waitTime} for the job to end. Does not call the store. */
+    public void awaitJobEnd(long jobId, Duration waitTime)
             throws IOException, InterruptedException {
         if (waitTime.isPositive()) {
             // The state of an outdated disk can lack the job.
             awaitRestoredState();
+            leader.awaitJobEnd(jobId, waitTime);
         }
-        leader.awaitJobEnd(jobId, waitTime);
+    }
+
+    public JobReport getJob(long jobId) throws IOException, InterruptedException {
         // A final report never changes.
         if (state.findJob(jobId).filter(JobMetadata::isEnded).isEmpty()) {
             confirmJobState(jobId);
@@ -286,12 +289,12 @@ public final class LeaderService {
 
     public OutputFileList listFiles(long jobId, String outputName)
             throws IOException, InterruptedException {
-        return outputs.listFiles(getJob(jobId, Duration.ZERO), outputName);
+        return outputs.listFiles(getJob(jobId), outputName);
     }
 
     public ExportReport exportFiles(long jobId, ExportRequest request)
             throws IOException, InterruptedException {
-        return outputs.exportFiles(getJob(jobId, Duration.ZERO), request);
+        return outputs.exportFiles(getJob(jobId), request);
     }
 
     public TaskLogPage readTaskLogs(TaskLogQuery query) throws IOException, InterruptedException {

@@ -71,6 +71,7 @@ public final class JobPublisher {
     private final PublishingTenure leader;
     private final ObjectStore store;
     private final OutputPublisher publisher;
+    private final MountWatchdog watchdog;
     private final Map<Long, String> problemsByJobId = new ConcurrentHashMap<>();
     private final Map<Long, Set<ObjectInfo>> verifiedObjectsByJobId = new ConcurrentHashMap<>();
     private final Map<Long, Integer> rejectionCountsByJobId = new ConcurrentHashMap<>();
@@ -79,11 +80,14 @@ public final class JobPublisher {
         this.leader = leader;
         this.store = store;
         publisher = new OutputPublisher(store);
+        watchdog = new MountWatchdog(leader);
     }
 
-    /** Returns why the job's verification or publication is being retried. */
+    /** Returns why the job's verification or publication is blocked or being retried. */
     public Optional<String> findProblem(long jobId) {
-        return Optional.ofNullable(problemsByJobId.get(jobId));
+        return watchdog.isBlocked(jobId)
+                ? Optional.of("the file system of the output does not respond on the leader")
+                : Optional.ofNullable(problemsByJobId.get(jobId));
     }
 
     /** Creates the marker of a directory output, unless the path may lead to a bare mount point. */
@@ -385,7 +389,7 @@ public final class JobPublisher {
         // A user may have moved or deleted the output of an ended job.
         while (leader.getState().isJobUnfinished(jobId)) {
             try {
-                step.runStep();
+                runWatchedStep(job, step);
                 break;
             } catch (IOException e) {
                 if (isFinalError(jobId, e)) {
@@ -405,6 +409,18 @@ public final class JobPublisher {
         problemsByJobId.remove(jobId);
         if (!leader.getState().isJobUnfinished(jobId)) {
             removeJob(jobId);
+        }
+    }
+
+    /** Requests to S3 have timeouts, but file operations do not. */
+    private void runWatchedStep(JobDefinition job, Step step)
+            throws IOException, InterruptedException {
+        String uri = job.getOutputUri();
+        try (var _ =
+                StorageUris.isS3Uri(uri)
+                        ? null
+                        : watchdog.startWatch(job.getJobId(), () -> store.findObject(uri))) {
+            step.runStep();
         }
     }
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
-import com.sun.net.httpserver.HttpExchange;
 import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.submission.SizeLimits;
@@ -31,18 +30,20 @@ final class ApiRequest {
     static final String WAIT_PARAMETER = "wait_seconds";
     private static final int MAX_WAIT_SECONDS = 600;
 
-    private final HttpExchange exchange;
+    private final URI uri;
+    private final long bodyLength;
+    private final InputStream bodyStream;
     private final Map<String, String> rawPathParameters;
     private final List<String> queryParameterNames;
     private int replyStatus = HttpURLConnection.HTTP_OK;
 
-    ApiRequest(
-            HttpExchange exchange,
-            Map<String, String> rawPathParameters,
-            List<String> queryParameterNames) {
-        this.queryParameterNames = queryParameterNames;
-        this.exchange = exchange;
-        this.rawPathParameters = rawPathParameters;
+    /** {@code uri} matches {@code route}. {@code bodyLength} is -1 if it is unknown. */
+    ApiRequest(Route route, URI uri, long bodyLength, InputStream body) {
+        this.uri = uri;
+        this.bodyLength = bodyLength;
+        bodyStream = body;
+        queryParameterNames = route.listQueryParameters();
+        rawPathParameters = route.matchPath(uri.getRawPath()).orElseThrow();
     }
 
     /** Returns the HTTP status of the reply if the handler does not throw. */
@@ -93,7 +94,7 @@ final class ApiRequest {
 
     private Optional<String> findQueryValue(String parameter, String valueRegex, String valueLabel)
             throws RequestRefusedException {
-        String query = Objects.toString(exchange.getRequestURI().getQuery(), "");
+        String query = Objects.toString(uri.getQuery(), "");
         Map<String, String> valuesByName = new HashMap<>();
         for (String pair : query.isEmpty() ? new String[0] : query.split("&", -1)) {
             String[] parts = pair.split("=", 2);
@@ -155,10 +156,8 @@ final class ApiRequest {
 
     /** Refuses a longer body before reading it or, if it is chunked, on reaching the limit. */
     InputStream openBody(int maxBytes) throws RequestRefusedException {
-        String length = exchange.getRequestHeaders().getFirst("Content-Length");
-        SizeLimits.checkLimit(
-                "the body size in bytes", Long.parseLong(Objects.toString(length, "0")), maxBytes);
-        return new FilterInputStream(exchange.getRequestBody()) {
+        SizeLimits.checkLimit("the body size in bytes", bodyLength, maxBytes);
+        return new FilterInputStream(bodyStream) {
             private long totalBytes;
 
             @Override
@@ -168,6 +167,10 @@ final class ApiRequest {
                 SizeLimits.checkLimit("the body size in bytes", totalBytes, maxBytes);
                 return count;
             }
+
+            // The server still reads the rest of a refused body.
+            @Override
+            public void close() {}
         };
     }
 }

@@ -99,7 +99,8 @@ final class ApiRoutes {
                 "Returns a job's report, when the job ends or after wait_seconds.",
                 null,
                 JobReport.getDescriptor(),
-                request -> getLeader().getJob(request.getJobId(), request.getWaitTime()));
+                // The server has waited, without a thread of the handlers.
+                request -> getLeader().getJob(request.getJobId()));
         addJsonRoute(
                 "GET /v1/jobs/{job_id}/attempts?" + ApiRequest.SINCE_PARAMETER,
                 "Returns a page of the job's attempts that have ended under the current leader.",
@@ -278,9 +279,7 @@ final class ApiRoutes {
     }
 
     private LeaderService getLeader() throws NotLeaderException {
-        return coordinator
-                .findLeaderService()
-                .orElseThrow(() -> new NotLeaderException("this coordinator does not lead"));
+        return coordinator.getLeaderService();
     }
 
     private Message getHealth(ApiRequest request) {

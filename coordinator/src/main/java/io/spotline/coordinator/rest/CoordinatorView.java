@@ -1,6 +1,7 @@
 package io.spotline.coordinator.rest;
 
 import io.spotline.coordinator.leader.LeaderService;
+import io.spotline.coordinator.replication.NotLeaderException;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.ConnectionCounts;
@@ -12,6 +13,11 @@ import java.util.Optional;
 public interface CoordinatorView {
     /** Returns empty unless this coordinator leads. */
     Optional<LeaderService> findLeaderService();
+
+    default LeaderService getLeaderService() throws NotLeaderException {
+        return findLeaderService()
+                .orElseThrow(() -> new NotLeaderException("this coordinator does not lead"));
+    }
 
     /** Returns the last known leader, if that is another coordinator. */
     Optional<CoordinatorAddress> findOtherLeader();

@@ -1,6 +1,5 @@
 package io.spotline.coordinator.rest;
 
-import com.sun.net.httpserver.HttpExchange;
 import io.spotline.coordinator.replication.PeerHttpClient;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.security.Credentials;
@@ -9,6 +8,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Optional;
+import org.eclipse.jetty.server.Request;
 
 /** Lets a follower answer the web page, which can send requests only to its own origin. */
 final class LeaderForwarder implements AutoCloseable {
@@ -30,19 +30,14 @@ final class LeaderForwarder implements AutoCloseable {
      * for forwarding or no leader answers. The header is not passed on, so there is one hop at
      * most.
      */
-    Optional<HttpResponse<byte[]>> forwardRequest(HttpExchange exchange, Duration waitTime) {
+    Optional<HttpResponse<byte[]>> forwardRequest(Request original, Duration waitTime) {
         Optional<CoordinatorAddress> leader = coordinator.findOtherLeader();
         if (leader.isEmpty()
-                || !exchange.getRequestMethod().equals("GET")
-                || !"true".equals(exchange.getRequestHeaders().getFirst(FORWARD_HEADER))) {
+                || !original.getMethod().equals("GET")
+                || !"true".equals(original.getHeaders().get(FORWARD_HEADER))) {
             return Optional.empty();
         }
-        URI target = exchange.getRequestURI();
-        URI uri =
-                URI.create(
-                        leader.get().getApiUrl()
-                                + target.getRawPath()
-                                + (target.getRawQuery() == null ? "" : "?" + target.getRawQuery()));
+        URI uri = URI.create(leader.get().getApiUrl() + original.getHttpURI().getPathQuery());
         HttpRequest request =
                 HttpRequest.newBuilder(uri)
                         .header("Authorization", "Bearer " + credentials.getApiToken())

@@ -1,9 +1,5 @@
 package io.spotline.coordinator.rest;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import io.spotline.coordinator.replication.NotLeaderException;
 import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.JarRepository;
@@ -17,14 +13,33 @@ import io.spotline.storage.object.StoreAccessDeniedException;
 import io.spotline.storage.object.StoreUnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,16 +48,19 @@ public final class RestServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RestServer.class);
     private static final String BEARER_PREFIX = "Bearer ";
     private static final int ACCEPT_BACKLOG = 1024;
+    private static final int MIN_THREAD_COUNT = 3;
+    private static final int MAX_THREAD_COUNT = 16;
     private static final long MAX_OVERSIZED_BODY_BYTES = 16L << 30;
+
+    /** Longer than the time for which the JDK's client keeps an idle connection. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
     private final Credentials credentials;
     private final CoordinatorView coordinator;
     private final List<Route> routes;
     private final LeaderForwarder forwarder;
-    private final HttpServer server;
-    // A file operation on a blocked mount would keep the carrier of a virtual thread.
-    private final ExecutorService executor =
-            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("rest-", 0).factory());
+    private final HandlerPool handlerPool = new HandlerPool();
+    private final Server server;
 
     /** Serves HTTP on a loopback {@code address}, and HTTPS on any other. */
     public RestServer(
@@ -65,94 +83,149 @@ public final class RestServer implements AutoCloseable {
         this.coordinator = coordinator;
         routes = new ApiRoutes(coordinator, jars).getRoutes();
         forwarder = new LeaderForwarder(coordinator, credentials);
-        // The server writes headers and body separately, which costs 40 ms with Nagle's algorithm.
-        System.setProperty("sun.net.httpserver.nodelay", "true");
-        if (!usesTls) {
-            server = HttpServer.create();
-        } else {
-            HttpsServer httpsServer = HttpsServer.create();
-            httpsServer.setHttpsConfigurator(new HttpsConfigurator(credentials.createSslContext()));
-            server = httpsServer;
-        }
+        QueuedThreadPool threads = new QueuedThreadPool(MAX_THREAD_COUNT, MIN_THREAD_COUNT);
+        threads.setName("rest-server");
+        threads.setDaemon(true);
+        threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server = new Server(threads);
+        ServerConnector connector = createConnector(address, usesTls);
+        server.addConnector(connector);
+        server.setHandler(
+                new Handler.Abstract() {
+                    @Override
+                    public boolean handle(Request request, Response response, Callback callback) {
+                        serveRequest(request, response, callback);
+                        return true;
+                    }
+                });
+        server.setErrorHandler(RestServer::rejectMalformedRequest);
         try {
-            server.bind(new InetSocketAddress(address.host(), address.port()), ACCEPT_BACKLOG);
+            connector.open();
         } catch (IOException e) {
-            server.stop(0);
-            throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+            String reason = Objects.requireNonNullElse(e.getCause(), e).getMessage();
+            throw new IOException("cannot listen on " + address + ": " + reason, e);
         }
-        server.setExecutor(executor);
-        server.createContext("/", this::handleExchange);
-        server.start();
+        LifeCycle.start(server);
     }
 
-    private void handleExchange(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            Route route;
-            ApiRequest request;
-            byte[] body;
-            Duration waitTime = Duration.ZERO;
-            try {
-                route = selectRoute(exchange);
-                String rawPath = exchange.getRequestURI().getRawPath();
-                request =
-                        new ApiRequest(
-                                exchange,
-                                route.matchPath(rawPath).orElseThrow(),
-                                route.listQueryParameters());
-                if (route.listQueryParameters().contains(ApiRequest.WAIT_PARAMETER)) {
-                    waitTime = request.getWaitTime();
-                }
-                body = route.handler().handleRequest(request);
-            } catch (IOException | InterruptedException | RuntimeException e) {
-                Optional<HttpResponse<byte[]>> leaderReply =
-                        classifyException(e) == ErrorCode.NOT_LEADER
-                                ? forwarder.forwardRequest(exchange, waitTime)
-                                : Optional.empty();
-                if (leaderReply.isPresent()) {
-                    HttpResponse<byte[]> reply = leaderReply.get();
-                    sendReply(exchange, reply.statusCode(), Route.JSON_MEDIA_TYPE, reply.body());
-                } else {
-                    sendError(exchange, e);
-                }
-                return;
+    private ServerConnector createConnector(CoordinatorAddress address, boolean usesTls) {
+        HttpConfiguration configuration = new HttpConfiguration();
+        configuration.setSendServerVersion(false);
+        // Routes match the encoded path and name no file, so no escape is ambiguous.
+        configuration.setUriCompliance(UriCompliance.UNSAFE);
+        // All nodes have one certificate, whose name is not that of a host.
+        configuration.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+        SslContextFactory.Server tls = null;
+        if (usesTls) {
+            tls = new SslContextFactory.Server();
+            tls.setSslContext(credentials.createSslContext());
+        }
+        ServerConnector connector =
+                new ServerConnector(
+                        server,
+                        /* acceptors= */ 1,
+                        /* selectors= */ 1,
+                        AbstractConnectionFactory.getFactories(
+                                tls, new HttpConnectionFactory(configuration)));
+        connector.setHost(address.host());
+        connector.setPort(address.port());
+        connector.setAcceptQueueSize(ACCEPT_BACKLOG);
+        connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+        return connector;
+    }
+
+    /** Runs on a virtual thread, so it must not call the store; see {@link HandlerPool}. */
+    private void serveRequest(Request request, Response response, Callback callback) {
+        // A client that waits for its reply is not idle.
+        request.addIdleTimeoutListener(_ -> false);
+        try {
+            dispatchRequest(request, response);
+            callback.succeeded();
+        } catch (IOException e) {
+            callback.failed(new Request.Handler.AbortException(e));
+        }
+    }
+
+    private void dispatchRequest(Request request, Response response) throws IOException {
+        InputStream body = Content.Source.asInputStream(request);
+        Route route;
+        ApiRequest apiRequest;
+        byte[] reply;
+        Duration waitTime = Duration.ZERO;
+        try {
+            URI uri = parseUri(request);
+            route = selectRoute(request, response, uri.getRawPath());
+            apiRequest = new ApiRequest(route, uri, request.getLength(), body);
+            if (route.listQueryParameters().contains(ApiRequest.WAIT_PARAMETER)) {
+                waitTime = apiRequest.getWaitTime();
+                coordinator.getLeaderService().awaitJobEnd(apiRequest.getJobId(), waitTime);
             }
-            sendReply(exchange, request.getReplyStatus(), route.responseType().mediaType(), body);
+            reply = runHandler(route, apiRequest);
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            Optional<HttpResponse<byte[]>> leaderReply =
+                    classifyException(e) == ErrorCode.NOT_LEADER
+                            ? forwarder.forwardRequest(request, waitTime)
+                            : Optional.empty();
+            if (leaderReply.isPresent()) {
+                int status = leaderReply.get().statusCode();
+                sendReply(response, status, Route.JSON_MEDIA_TYPE, leaderReply.get().body());
+            } else {
+                sendError(request, body, response, e);
+            }
+            return;
+        }
+        sendReply(response, apiRequest.getReplyStatus(), route.responseType().mediaType(), reply);
+    }
+
+    private byte[] runHandler(Route route, ApiRequest request)
+            throws IOException, InterruptedException {
+        return handlerPool.runHandler(route, () -> route.handler().handleRequest(request));
+    }
+
+    private static URI parseUri(Request request) throws RequestRefusedException {
+        try {
+            return new URI("http://coordinator" + request.getHttpURI().getPathQuery());
+        } catch (URISyntaxException e) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "invalid URI '%s': %s"
+                            .formatted(request.getHttpURI().getPathQuery(), e.getReason()));
         }
     }
 
-    private Route selectRoute(HttpExchange exchange) throws RequestRefusedException {
-        String rawPath = exchange.getRequestURI().getRawPath();
+    private Route selectRoute(Request request, Response response, String rawPath)
+            throws RequestRefusedException {
         List<Route> candidates =
                 routes.stream().filter(route -> route.matchPath(rawPath).isPresent()).toList();
         if (candidates.isEmpty() || candidates.getFirst().requiresToken()) {
-            checkToken(exchange);
+            checkToken(request, response);
         }
         if (candidates.isEmpty()) {
             throw ErrorCode.NOT_FOUND.createException("there is no route " + rawPath);
         }
-        String method = exchange.getRequestMethod();
+        String method = request.getMethod();
         for (Route route : candidates) {
             if (route.method().equals(method.equals("HEAD") ? "GET" : method)) {
                 return route;
             }
         }
         String allowed = String.join(", ", candidates.stream().map(Route::method).toList());
-        exchange.getResponseHeaders().set("Allow", allowed);
+        response.getHeaders().put(HttpHeader.ALLOW, allowed);
         throw ErrorCode.METHOD_NOT_ALLOWED.createException(rawPath + " accepts only " + allowed);
     }
 
-    private void checkToken(HttpExchange exchange) throws RequestRefusedException {
-        String header =
-                Objects.toString(exchange.getRequestHeaders().getFirst("Authorization"), "");
+    private void checkToken(Request request, Response response) throws RequestRefusedException {
+        String header = Objects.toString(request.getHeaders().get(HttpHeader.AUTHORIZATION), "");
         if (!header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
                 || !credentials.matchesApiToken(header.substring(BEARER_PREFIX.length()))) {
-            exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+            response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
             throw ErrorCode.UNAUTHORIZED.createException(
                     "the Authorization header must be 'Bearer' and the cluster's API token");
         }
     }
 
-    private void sendError(HttpExchange exchange, Exception exception) throws IOException {
+    private void sendError(
+            Request request, InputStream body, Response response, Exception exception)
+            throws IOException {
         ErrorCode code = classifyException(exception);
         ApiError.Builder error =
                 ApiError.newBuilder()
@@ -163,25 +236,40 @@ public final class RestServer implements AutoCloseable {
                     .findOtherLeader()
                     .ifPresent(leader -> error.setLeaderApiAddress(leader.toString()));
         } else if (code == ErrorCode.INTERNAL_ERROR) {
-            LOG.error(
-                    "{} {} failed",
-                    exchange.getRequestMethod(),
-                    exchange.getRequestURI(),
-                    exception);
+            LOG.error("{} {} failed", request.getMethod(), request.getHttpURI(), exception);
             error.setMessage(exception.toString());
         }
         if (code != ErrorCode.UNAUTHORIZED && code != ErrorCode.LIMIT_EXCEEDED) {
-            discardBody(exchange.getRequestBody(), SizeLimits.MAX_JAR_BYTES);
+            discardBody(body, SizeLimits.MAX_JAR_BYTES);
         }
         sendReply(
-                exchange,
+                response,
                 code.getHttpStatus(),
                 Route.JSON_MEDIA_TYPE,
                 ApiRoutes.encodeJson(error.build()));
-        if (code != ErrorCode.UNAUTHORIZED && !exchange.getRequestMethod().equals("HEAD")) {
+        if (code != ErrorCode.UNAUTHORIZED) {
             // The reply comes first, so that a client that reads while it sends can stop early.
-            discardBody(exchange.getRequestBody(), MAX_OVERSIZED_BODY_BYTES);
+            discardBody(body, MAX_OVERSIZED_BODY_BYTES);
         }
+    }
+
+    /** Replies to a request that Jetty has refused, with its status and reason. */
+    private static boolean rejectMalformedRequest(
+            Request request, Response response, Callback callback) throws IOException {
+        int status = response.getStatus();
+        ErrorCode code =
+                status == HttpStatus.INTERNAL_SERVER_ERROR_500
+                        ? ErrorCode.INTERNAL_ERROR
+                        : ErrorCode.INVALID_REQUEST;
+        ApiError error =
+                ApiError.newBuilder()
+                        .setCode(code.getName())
+                        .setMessage(
+                                String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE)))
+                        .build();
+        setHeaders(response, Route.JSON_MEDIA_TYPE);
+        response.write(true, ByteBuffer.wrap(ApiRoutes.encodeJson(error)), callback);
+        return true;
     }
 
     /** A client that is still sending would otherwise see a connection reset, not the reply. */
@@ -208,26 +296,25 @@ public final class RestServer implements AutoCloseable {
         };
     }
 
-    private static void sendReply(HttpExchange exchange, int status, String mediaType, byte[] body)
+    private static void sendReply(Response response, int status, String mediaType, byte[] body)
             throws IOException {
-        exchange.getResponseHeaders().set("Content-Type", mediaType);
-        exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-        exchange.getResponseHeaders().set("X-Frame-Options", "DENY");
-        exchange.getResponseHeaders().set("Cache-Control", "no-store");
-        if (exchange.getRequestMethod().equals("HEAD")) {
-            exchange.sendResponseHeaders(status, -1);
-        } else {
-            exchange.sendResponseHeaders(status, body.length);
-            exchange.getResponseBody().write(body);
-            // Closing the exchange would first wait for the rest of the request.
-            exchange.getResponseBody().flush();
-        }
+        response.setStatus(status);
+        setHeaders(response, mediaType);
+        Content.Sink.write(response, true, ByteBuffer.wrap(body));
+    }
+
+    private static void setHeaders(Response response, String mediaType) {
+        response.getHeaders()
+                .put(HttpHeader.CONTENT_TYPE, mediaType)
+                .put("X-Content-Type-Options", "nosniff")
+                .put("X-Frame-Options", "DENY")
+                .put(HttpHeader.CACHE_CONTROL, "no-store");
     }
 
     @Override
     public void close() {
-        server.stop(0);
-        executor.shutdownNow();
+        LifeCycle.stop(server);
+        handlerPool.close();
         forwarder.close();
     }
 }

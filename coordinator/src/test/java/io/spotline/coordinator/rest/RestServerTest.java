@@ -14,7 +14,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestServerTest {
     @Test
@@ -44,11 +43,17 @@ class RestServerTest {
     }
 
     @Test
-    @ExpectedToFail("The JDK's server replies with HTML before it calls a filter or a handler")
     void rejectsAMalformedEscapeWithJson(@TempDir Path directory) throws Exception {
         assertThat(sendRawRequest(directory, "/v1/jobs/%zz"))
                 .startsWith("HTTP/1.1 400")
                 .contains("application/json", "invalid_request");
+    }
+
+    @Test
+    void rejectsAMalformedEscapeInTheQueryWithJson(@TempDir Path directory) throws Exception {
+        assertThat(sendRawRequest(directory, "/v1/jobs/1?wait_seconds=%zz"))
+                .startsWith("HTTP/1.1 400")
+                .contains("application/json", "invalid_request", "%zz");
     }
 
     /** Returns the whole reply. {@link HttpClient} cannot send a malformed {@code rawPath}. */
@@ -58,7 +63,7 @@ class RestServerTest {
         try (RestServer _ = new RestServer(address, /* usesTls= */ false, credentials, null, null);
                 Socket socket = new Socket(address.host(), address.port())) {
             String request =
-                    "GET %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nConnection: close\r\n\r\n"
+                    "GET %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nConnection: close\r\n\r\n"
                             .formatted(rawPath, credentials.getApiToken());
             socket.getOutputStream().write(request.getBytes(US_ASCII));
             return new String(socket.getInputStream().readAllBytes(), US_ASCII);
