@@ -87,7 +87,7 @@ Bug 14 needed the first term of a group: members checked themselves against the 
 
 Recovery is safe at any time, because every acknowledgement is in the decision log. A needless one costs a failover, and the partitions
 of workers whose digests were not yet logged. It is needless when a quorum's disks stay full, or take no write, for over 23 s.
-A member that kept its disk now also recovers a group whose majority lost theirs. Empty disks alone still wait for the command.
+A member that kept its disk now also recovers a group whose majority lost theirs. Empty disks alone follow [further conditions](#all-disks-lost).
 
 The first version retried a failing start five times a second and replaced the member after 18 s. A corrupt segment in the middle of a
 log then wrote 300 KB of stack traces. Such a member is now replaced at once.
@@ -108,3 +108,22 @@ The earlier build passed too, so these runs show no regression rather than a fix
 and the replacement after a useless restart (9 times), but never the automatic recovery or the pause of commits. The evidence for the
 fixes is the tests: all seven of `MemberRepairTest` and four of the seven of `RaftStorageFaultTest` fail on the earlier build. The exit
 after a close that hangs has no test, and the wait for free space is covered only by these runs.
+
+## All disks lost
+
+Up to 0.4.0, three empty coordinators waited for `recover`, so they could not run on spot machines. A single one fenced its group at once, also in a copy of the
+store, and two single coordinators with one address and store would have fenced each other without end.
+
+A fence never loses an acknowledgement, so the conditions only prevent harm to a cluster that works: one in another network with the same addresses, or the original of a copy.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Are all members empty? | Each reports in `/health` the id of the group that it would recover. That also proves the same store and addresses. | A majority: the third may be cut off with the only disk, and its self-repair covers that case. |
+| Is this the original store? | The descriptor has the URI. For a descriptor from before 0.5.0, the URI in the lease counts. | Rewriting descriptors, which are the cluster's identity. |
+| Has the lease expired? | The observer reads the same content for 40 election timeouts. A failed read restarts that time, and a gap counts for at most 5 s. | An expiry time, or the object's age: after an outage of the store, every lease would look expired. |
+| Who may fence after a fence? | A disk remembers its last group epoch. If the next epoch's initial member id at its address went to another disk, it is *superseded*: it joins if a leader admits it, but never fences, and does not count for a peer's self-repair. | The lease alone: the fenced group discards its storage and is then empty too, so each pause would swap the groups. A flag in memory would end with the process. |
+
+A claim starts with a random id of its disk. Without that, a coordinator that died between its claim and its identity file would take itself for superseded.
+Self-repair now also needs an expired lease. Its 20 s pass at the same time as the existing timer's.
+
+The price is one PUT every 5 s, about $0.09 per day on S3, and 20 s for a single coordinator that lost its disk, which recovered at once before.

@@ -177,6 +177,7 @@ CONFIGURATIONS = {
             "leaderless_worker_loss",
         ),
     ),
+    19: Configuration(fault_names=("all_empty_disks",) * 4),
 }
 
 

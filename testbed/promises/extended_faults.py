@@ -31,6 +31,7 @@ EXPORT_STEPS = [
 UPLOAD_TIMEOUT_SECONDS = 12
 TRIGGER_TIMEOUT_SECONDS = 4
 TASK_START_TIMEOUT_SECONDS = 40
+RECOVERY_SECONDS = 60
 # Below the 15 s after which the failures of the only remaining worker rightly fail a job.
 BROKEN_WORKER_SECONDS = 8
 # The longest exceeds the 75 s after which the check `stalls` rejects an idle running job.
@@ -203,6 +204,26 @@ class ExtendedFaults(ClusterFaults):
                 for node in nodes:
                     node.erase_disk()
                 self.sleep_randomly(0, 1)
+
+    def inject_all_empty_disks(self) -> None:
+        """Nobody runs `recover`. Other faults either meet the recovery, or are kept from it."""
+        is_undisturbed = self.generator.random() < 0.5
+        resources: list[Node | str] = [*self.coordinators, "membership"]
+        if is_undisturbed:
+            resources += [self.store_node, "network"]
+        with self.reserve_resources(*resources):
+            with self.stop_nodes("all_empty_disks", self.coordinators):
+                for node in self.coordinators:
+                    node.erase_disk()
+                self.sleep_randomly(0, 1)
+            if is_undisturbed and not wait_until(self.has_leader, RECOVERY_SECONDS):
+                raise RuntimeError(f"no leader {RECOVERY_SECONDS} s after empty disks")
+        wait_until(self.has_leader, RECOVERY_SECONDS)
+
+    def has_leader(self) -> bool:
+        return any(
+            self.api.get_role(node.address) == "leader" for node in self.coordinators
+        )
 
     def inject_long_store_outage(self) -> None:
         """Kill or pause the store, or let it reply 503, until jobs must be stalled."""

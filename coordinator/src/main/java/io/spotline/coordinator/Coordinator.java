@@ -9,6 +9,7 @@ import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.coordinator.replication.ClusterClock;
 import io.spotline.coordinator.replication.DataDirectory;
 import io.spotline.coordinator.replication.GroupRegistry;
+import io.spotline.coordinator.replication.LeaderLease;
 import io.spotline.coordinator.replication.LeaderWatcher;
 import io.spotline.coordinator.replication.MemberSupervisor;
 import io.spotline.coordinator.replication.PeerHttpClient;
@@ -146,6 +147,7 @@ public final class Coordinator implements AutoCloseable {
                         config.groupAddresses(),
                         dataDirectory,
                         registry,
+                        new LeaderLease(store, layout, config.electionTimeout(), System::nanoTime),
                         clock,
                         peerClient,
                         leadership::signalChange);
@@ -293,11 +295,11 @@ public final class Coordinator implements AutoCloseable {
         @Override
         public CoordinatorStatus getStatus() {
             Optional<RaftMember> member = supervisor.findMember();
-            return CoordinatorStatus.newBuilder()
+            return supervisor
+                    .createStatus()
                     .setCoordinatorId(member.map(RaftMember::getMemberId).orElse(""))
                     .setApiAddress(address.toString())
                     .setRole(getRole(member))
-                    .setGroupDigest(supervisor.computeGroupDigest())
                     .build();
         }
 

@@ -65,6 +65,7 @@ public final class TestGroup implements AutoCloseable {
     volatile List<Duration> cleanupDelays = List.of(Duration.ZERO, Duration.ofMillis(500));
     volatile Duration collectionInterval = LeaderContext.DEFAULT_COLLECTION_INTERVAL;
     final Map<Integer, Duration> clockOffsetsByIndex = new ConcurrentHashMap<>();
+    String storeName = "store";
     int snapshotInterval = SNAPSHOT_INTERVAL;
 
     private final Coordinator[] members;
@@ -85,7 +86,7 @@ public final class TestGroup implements AutoCloseable {
     }
 
     String getStoreUri() {
-        return StorageUris.formatFileUri(directory.resolve("store"));
+        return StorageUris.formatFileUri(directory.resolve(storeName));
     }
 
     Path getDataDirectory(int index) {

@@ -51,7 +51,7 @@ public final class LeadershipMonitor {
             RaftMember member = supervisor.findMember().orElse(null);
             OptionalLong term = member == null ? OptionalLong.empty() : member.findLeaderTerm();
             if (member != null && term.isPresent()) {
-                handleFailure(runTenure(member, term, workerEndpoint), supervisor);
+                handleFailure(runTenure(supervisor, member, term, workerEndpoint), supervisor);
             }
             awaitSignal();
         }
@@ -59,7 +59,10 @@ public final class LeadershipMonitor {
 
     /** Returns the error that ended the tenure, if any. */
     private @Nullable Throwable runTenure(
-            RaftMember member, OptionalLong term, WorkerEndpoint workerEndpoint)
+            MemberSupervisor supervisor,
+            RaftMember member,
+            OptionalLong term,
+            WorkerEndpoint workerEndpoint)
             throws InterruptedException {
         AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
         Leader leader =
@@ -75,6 +78,7 @@ public final class LeadershipMonitor {
         try {
             leader.start();
             leader.startTask(() -> InputHasher.runHashing(leader.getState(), context));
+            leader.startTask(() -> supervisor.runLeaseRenewals(member.getGroup()));
             service = new LeaderService(leader, context);
             while (!isStopRequested
                     && failure.get() == null

@@ -13,7 +13,7 @@ public record StoreLayout(String storeUri) {
     private static final Pattern OWN_PATH =
             Pattern.compile(
                     "(checkpoints|task-logs)/[0-9a-f]{16}/.*|jars/\\d+/([0-9a-f]{64}\\.jar)?"
-                            + "|decisions/\\d{12}|groups/\\d+/(descriptor|probe|directories|c\\d)?");
+                            + "|decisions/\\d{12}|groups/\\d+/(descriptor|lease|probe|directories|c\\d)?");
 
     /**
      * Returns whether a cluster gives an object, or a directory with its final slash, this name.
@@ -37,6 +37,10 @@ public record StoreLayout(String storeUri) {
 
     public String getDescriptorUri(int groupEpoch) {
         return getGroupObjectUri(groupEpoch, "descriptor");
+    }
+
+    public String getLeaseUri(int groupEpoch) {
+        return getGroupObjectUri(groupEpoch, "lease");
     }
 
     /** Returns the object on which coordinators test conditional writes. */

@@ -9,9 +9,12 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
@@ -28,6 +31,7 @@ public final class DataDirectory implements AutoCloseable {
 
     private final Path directory;
     private final Path identityFile;
+    private final Path formerIdentityFile;
     private final FileChannel lockChannel;
 
     public DataDirectory(Path directory) throws IOException {
@@ -37,6 +41,7 @@ public final class DataDirectory implements AutoCloseable {
         }
         this.directory = directory.toAbsolutePath();
         identityFile = this.directory.resolve("identity");
+        formerIdentityFile = this.directory.resolve("former-identity");
         if (Stream.of("identity", "lock").map(directory::resolve).noneMatch(Files::exists)
                 && Stream.of(RAFT_NAME, TEMPORARY_NAME)
                         .map(directory::resolve)
@@ -113,12 +118,14 @@ public final class DataDirectory implements AutoCloseable {
         if (!Files.exists(identityFile)) {
             return Optional.empty();
         }
-        MemberIdentity identity =
-                StoredFormat.decodeMessage(
-                        Files.readAllBytes(identityFile), MemberIdentity.parser(), identityFile);
+        MemberIdentity identity = readIdentityFile(identityFile);
         return Files.exists(getLogDirectory(identity).resolve("raft-meta"))
                 ? Optional.of(identity)
                 : Optional.empty();
+    }
+
+    private static MemberIdentity readIdentityFile(Path file) throws IOException {
+        return StoredFormat.decodeMessage(Files.readAllBytes(file), MemberIdentity.parser(), file);
     }
 
     public Optional<GroupDescriptor> findGroup() throws IOException {
@@ -127,11 +134,35 @@ public final class DataDirectory implements AutoCloseable {
 
     void writeIdentity(MemberIdentity identity) throws IOException {
         DurableFiles.writeMessage(identityFile, identity);
+        Files.deleteIfExists(formerIdentityFile);
     }
 
-    /** Deletes the identity first, so that a crash never leaves it with partial storage. */
+    /**
+     * Returns the group epoch of this disk's last member. A disk that never had one keeps the epoch
+     * of the first {@code currentGroup} that it is asked with.
+     */
+    int readFormerGroupEpoch(GroupDescriptor currentGroup) throws IOException {
+        if (!Files.exists(formerIdentityFile)) {
+            DurableFiles.writeMessage(
+                    formerIdentityFile, MemberIdentity.newBuilder().setGroup(currentGroup).build());
+        }
+        return readIdentityFile(formerIdentityFile).getGroup().getGroupEpoch();
+    }
+
+    /** Returns a random id, which lasts as long as this directory. */
+    String readDiskId() throws IOException {
+        Path file = directory.resolve("disk-id");
+        if (!Files.exists(file) || Files.size(file) == 0) {
+            Files.writeString(file, UUID.randomUUID().toString());
+        }
+        return HexFormat.of().formatHex(Files.readAllBytes(file));
+    }
+
+    /** Renames the identity first, so that a crash never leaves it with partial storage. */
     void deleteMember() throws IOException {
-        Files.deleteIfExists(identityFile);
+        if (Files.exists(identityFile)) {
+            Files.move(identityFile, formerIdentityFile, StandardCopyOption.ATOMIC_MOVE);
+        }
         DurableFiles.syncDirectory(directory);
         FileUtils.deleteFully(getRaftDirectory());
     }

@@ -2,6 +2,7 @@ package io.spotline.coordinator.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.spotline.coordinator.metadata.ClusterStore;
 import io.spotline.coordinator.metadata.DecisionLog;
@@ -59,13 +60,18 @@ public final class GroupRegistry {
                                         new UnusableStateException(
                                                 "no coordinator has ever used storeUri="
                                                         + layout.storeUri())));
+        verifyLog();
+        return decisionLog.fenceGroup(Integer.MAX_VALUE);
+    }
+
+    /** Throws {@link UnusableStateException} unless the decision log has the whole state. */
+    void verifyLog() throws IOException {
         try {
             decisionLog.replayEntries(decisionLog.readLastEntry(0));
         } catch (ObjectNotFoundException e) {
             throw new UnusableStateException(
                     "the decision log is incomplete, so nothing was recovered: " + e.getMessage());
         }
-        return decisionLog.fenceGroup(Integer.MAX_VALUE);
     }
 
     /** Fences {@code group} unless it is fenced, so that concurrent calls create one new epoch. */
@@ -174,6 +180,7 @@ public final class GroupRegistry {
                         .setGroupEpoch(readGroupEpoch())
                         .setGroupId(UUID.randomUUID().toString())
                         .addAllAddresses(addresses)
+                        .setStoreUri(layout.storeUri())
                         .build();
         requireConditionalWrites();
         String uri = layout.getDescriptorUri(proposal.getGroupEpoch());
@@ -186,16 +193,24 @@ public final class GroupRegistry {
     }
 
     /** Returns the initial member id of {@code address}, unless it was returned before. */
-    Optional<String> claimInitialMemberId(GroupDescriptor group, CoordinatorAddress address)
-            throws IOException {
-        String memberId =
-                formatInitialMemberId(group.getAddressesList().indexOf(address.toString()));
+    Optional<String> claimInitialMemberId(
+            GroupDescriptor group, CoordinatorAddress address, String diskId) throws IOException {
+        String memberId = getInitialMemberId(group, address);
         boolean isClaimed =
                 store.putIfAbsent(
-                        layout.getGroupObjectUri(group.getGroupEpoch(), memberId), claimToken);
+                        layout.getGroupObjectUri(group.getGroupEpoch(), memberId),
+                        Bytes.concat(diskId.getBytes(UTF_8), claimToken));
         // The token stays the same after an exception, because that PUT may have been applied.
         claimToken = createClaimToken();
         return isClaimed ? Optional.of(memberId) : Optional.empty();
+    }
+
+    /** Returns whether the initial member id of {@code address} went to the disk {@code diskId}. */
+    boolean isClaimedBy(GroupDescriptor group, CoordinatorAddress address, String diskId)
+            throws IOException {
+        String uri =
+                layout.getGroupObjectUri(group.getGroupEpoch(), getInitialMemberId(group, address));
+        return new String(store.readBytes(uri), UTF_8).startsWith(diskId);
     }
 
     private static byte[] createClaimToken() {
@@ -218,8 +233,12 @@ public final class GroupRegistry {
         return "c" + addressIndex;
     }
 
+    private static String getInitialMemberId(GroupDescriptor group, CoordinatorAddress address) {
+        return formatInitialMemberId(group.getAddressesList().indexOf(address.toString()));
+    }
+
     static String createReplacementMemberId(GroupDescriptor group, CoordinatorAddress address) {
-        return formatInitialMemberId(group.getAddressesList().indexOf(address.toString()))
+        return getInitialMemberId(group, address)
                 + "-"
                 + UUID.randomUUID().toString().substring(0, 8);
     }

@@ -44,6 +44,7 @@ public final class MemberSupervisor {
     private final List<String> addresses;
     private final DataDirectory dataDirectory;
     private final GroupRegistry registry;
+    private final LeaderLease lease;
     private final ClusterClock clock;
     private final Runnable roleListener;
     private final RepairPolicy repairPolicy;
@@ -61,6 +62,15 @@ public final class MemberSupervisor {
     /** The latest group, once this process has held a member id. An empty disk repairs nothing. */
     private @Nullable GroupDescriptor groupToRepair;
 
+    /**
+     * After a fence, another disk has claimed this address's initial member id. A second group with
+     * the same addresses then owns the store, and this coordinator never fences it in turn.
+     */
+    private volatile boolean isSuperseded;
+
+    /** The id of the group that this coordinator has no disk of and would recover, or "". */
+    private volatile String recoverableGroupId = "";
+
     private String lastProblem = "";
 
     /** {@code roleListener} runs when the member or its role may have changed. */
@@ -69,6 +79,7 @@ public final class MemberSupervisor {
             List<CoordinatorAddress> groupAddresses,
             DataDirectory dataDirectory,
             GroupRegistry registry,
+            LeaderLease lease,
             ClusterClock clock,
             PeerHttpClient peerClient,
             Runnable roleListener) {
@@ -77,6 +88,7 @@ public final class MemberSupervisor {
         this.addresses = groupAddresses.stream().map(Object::toString).sorted().toList();
         this.dataDirectory = dataDirectory;
         this.registry = registry;
+        this.lease = lease;
         this.roleListener = roleListener;
         repairPolicy =
                 new RepairPolicy(settings.electionTimeout(), addresses.size(), System::nanoTime);
@@ -90,6 +102,29 @@ public final class MemberSupervisor {
     /** Returns false if the member has applied no new entry for several election timeouts. */
     public boolean isHealthy() {
         return repairPolicy.isHealthy();
+    }
+
+    /** Returns the part of this coordinator's status by which its peers decide on a recovery. */
+    public CoordinatorStatus.Builder createStatus() {
+        return CoordinatorStatus.newBuilder()
+                .setGroupDigest(computeGroupDigest())
+                .setRecoverableGroupId(recoverableGroupId)
+                .setIsSuperseded(isSuperseded);
+    }
+
+    /** Runs on a thread of the leader's tenure, until it is interrupted. */
+    public void runLeaseRenewals(GroupDescriptor group) throws InterruptedException {
+        while (true) {
+            try {
+                if (isHealthy()) {
+                    registry.verifyGroup(group);
+                    lease.renewLease(group);
+                }
+            } catch (IOException e) {
+                LOG.debug("cannot renew the lease", e);
+            }
+            Thread.sleep(lease.getRenewalInterval());
+        }
     }
 
     /** Makes the supervisor look for a newer group although this member has a leader. */
@@ -181,6 +216,7 @@ public final class MemberSupervisor {
         }
         GroupDescriptor group = groupToJoin;
         if (group == null || group.getGroupEpoch() != registry.readGroupEpoch()) {
+            recoverableGroupId = "";
             if (isStoreUnmounted()) {
                 logProblem(
                         "the store lacks the group of the other coordinators; mount it or correct its URI");
@@ -195,25 +231,24 @@ public final class MemberSupervisor {
             if (!group.getAddressesList().equals(addresses)) {
                 throw createAddressMismatch("the store", group);
             }
-            Optional<String> initialId = registry.claimInitialMemberId(group, settings.address());
+            int formerGroupEpoch = dataDirectory.readFormerGroupEpoch(group);
+            String diskId = dataDirectory.readDiskId();
+            Optional<String> initialId =
+                    registry.claimInitialMemberId(group, settings.address(), diskId);
             if (initialId.isPresent()) {
                 formatMember(group, initialId.get());
                 return;
             }
+            isSuperseded =
+                    formerGroupEpoch < group.getGroupEpoch()
+                            && !registry.isClaimedBy(group, settings.address(), diskId);
             groupToJoin = group;
             groupToRepair = groupToRepair == null ? null : group;
-        }
-        if (addresses.size() == 1) {
-            LOG.warn("the only coordinator has lost its disk; recovering from the decision log");
-            registry.fenceGroup(group);
-            return;
         }
         GroupClient client = new GroupClient(settings, group);
         Optional<LeaderView> view = client.findLeader();
         if (view.isEmpty()) {
-            logProblem(
-                    "this coordinator has an empty disk and waits for a leader to admit it; if most"
-                            + " coordinators have lost their disks, run 'spotline coordinator recover'");
+            recoverEmptyGroup(group);
             return;
         }
         // A new server closes itself if it receives requests for the old id, so remove that first.
@@ -223,7 +258,41 @@ public final class MemberSupervisor {
         confirmMembership(Objects.requireNonNull(member));
     }
 
+    /** Fences {@code group} once all its members have empty disks and its lease has expired. */
+    private void recoverEmptyGroup(GroupDescriptor group) throws IOException {
+        boolean isLeaseExpired = lease.observeExpiry(group);
+        boolean isRecoverable = !isSuperseded && lease.isOriginalStore(group);
+        recoverableGroupId = isRecoverable ? group.getGroupId() : "";
+        String problem = "this coordinator has an empty disk and waits for a leader to admit it";
+        if (!isRecoverable) {
+            logProblem(
+                    "%s; %s, so only 'spotline coordinator recover' forms a new group"
+                            .formatted(
+                                    problem,
+                                    isSuperseded
+                                            ? "another machine with its address has taken over the store"
+                                            : "the store does not name its own URI, as in a copy"));
+        } else if (isLeaseExpired
+                && readPeerStatuses(addresses).stream()
+                                .filter(
+                                        peer ->
+                                                peer.getRecoverableGroupId()
+                                                        .equals(group.getGroupId()))
+                                .count()
+                        == addresses.size() - 1) {
+            LOG.warn(
+                    "all coordinators of group epoch {} have lost their disks; recovering from the decision log",
+                    group.getGroupEpoch());
+            registry.verifyLog();
+            registry.fenceGroup(group);
+        } else {
+            logProblem(problem + ", or for all other coordinators and the end of the last lease");
+        }
+    }
+
     private void formatMember(GroupDescriptor group, String memberId) throws IOException {
+        recoverableGroupId = "";
+        isSuperseded = false;
         MemberIdentity identity =
                 MemberIdentity.newBuilder()
                         .setGroup(group)
@@ -315,9 +384,11 @@ public final class MemberSupervisor {
         if (hasFreeSpace()) {
             List<String> peerRoles =
                     readPeerStatuses(group.getAddressesList()).stream()
+                            .filter(peer -> !peer.getIsSuperseded())
                             .map(CoordinatorStatus::getRole)
                             .toList();
-            switch (repairPolicy.selectRepair(group.getGroupEpoch(), peerRoles)) {
+            boolean mayFenceGroup = !isSuperseded && lease.observeExpiry(group);
+            switch (repairPolicy.selectRepair(group.getGroupEpoch(), peerRoles, mayFenceGroup)) {
                 case NONE -> {}
                 case RESTART_SERVER -> {
                     logProblem("this member applies no new entries; restarting its Raft server");
@@ -370,7 +441,7 @@ public final class MemberSupervisor {
     }
 
     /** Identifies the configured addresses of the group without listing them. */
-    public String computeGroupDigest() {
+    private String computeGroupDigest() {
         return Hashing.sha256().hashUnencodedChars(addresses.toString()).toString();
     }
 

@@ -60,8 +60,11 @@ final class RepairPolicy {
         areTimersRunning = false;
     }
 
-    /** {@code peerRoles} has the role of each other coordinator that replies. */
-    Repair selectRepair(int groupEpoch, List<String> peerRoles) {
+    /**
+     * {@code peerRoles} has the role of each other coordinator that replies. The group is recovered
+     * only if {@code mayFenceGroup}.
+     */
+    Repair selectRepair(int groupEpoch, List<String> peerRoles, boolean mayFenceGroup) {
         long lastProgressNanos = progressNanos;
         if (lastProgressNanos != observedProgressNanos) {
             observedProgressNanos = lastProgressNanos;
@@ -85,7 +88,7 @@ final class RepairPolicy {
         if (hasHealthyLeader || peerRoles.contains("follower")) {
             recoveryTimerNanos = nowNanos;
         }
-        if (hasExpired(recoveryTimerNanos, RECOVERY_TIMEOUT, recoveryCount)) {
+        if (mayFenceGroup && hasExpired(recoveryTimerNanos, RECOVERY_TIMEOUT, recoveryCount)) {
             recoveryCount++;
             stopTimers();
             return Repair.RECOVER_GROUP;

@@ -66,7 +66,8 @@ class RepairPolicyTest {
         List<String> repairs = new ArrayList<>();
         for (int index = 0; index < checkCount; index++) {
             nowSeconds++;
-            Repair repair = policy.selectRepair(groupEpoch, List.of(peerRoles));
+            Repair repair =
+                    policy.selectRepair(groupEpoch, List.of(peerRoles), /* mayFenceGroup= */ true);
             if (repair != Repair.NONE) {
                 repairs.add(nowSeconds + " " + repair);
             }
