@@ -72,7 +72,8 @@ final class BodyDecoder {
                 });
     }
 
-    void copyPayload() throws IOException {
+    /** Returns the verified {@code x-amz-checksum-} headers, which S3 repeats in its reply. */
+    Map<String, String> copyPayload() throws IOException {
         checkLength(declaredBytes);
         if (isChunked) {
             copyChunks();
@@ -86,6 +87,7 @@ final class BodyDecoder {
                     "IncompleteBody",
                     "received " + payloadBytes + " bytes, expected " + declaredBytes);
         }
+        Map<String, String> replyHeaders = new HashMap<>();
         for (Map.Entry<String, SdkChecksum> entry : checksumsByHeader.entrySet()) {
             String header = entry.getKey();
             byte[] digest = entry.getValue().getChecksumBytes();
@@ -96,7 +98,11 @@ final class BodyDecoder {
             if (!actual.equals(trailers.getOrDefault(header, request.getHeader(header)))) {
                 throw new S3Error(400, "BadDigest", "the body does not match " + header);
             }
+            if (header.startsWith("x-amz-checksum-")) {
+                replyHeaders.put(header, actual);
+            }
         }
+        return replyHeaders;
     }
 
     private void copyChunks() throws IOException {

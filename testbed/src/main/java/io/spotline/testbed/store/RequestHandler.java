@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.utils.DateUtils;
@@ -155,13 +156,15 @@ final class RequestHandler {
             injectFault(operation);
             Path payloadFile = buckets.createTemporaryPath();
             try {
-                if (hasPayload) {
-                    receivePayload(request, isCopy, payloadFile);
-                }
+                Map<String, String> checksumHeaders =
+                        hasPayload ? receivePayload(request, isCopy, payloadFile) : Map.of();
                 if (entry.fault == Action.HOLD_BEFORE) {
                     faults.holdRequest(ruleMethod, entry.bucket, ruleKeys.getFirst(), false);
                 }
-                return operations.applyRequest(operation, request, payloadFile, document);
+                S3Response response =
+                        operations.applyRequest(operation, request, payloadFile, document);
+                checksumHeaders.forEach(response::setHeader);
+                return response;
             } finally {
                 if (hasPayload) {
                     Files.deleteIfExists(payloadFile);
@@ -198,28 +201,34 @@ final class RequestHandler {
             return output.toByteArray();
         }
 
-        /** The bytes of a copy count against the cap once, as a write. */
-        private void receivePayload(S3Request request, boolean isCopy, Path file)
+        /**
+         * Returns the verified checksums. The bytes of a copy count against the cap once, as a
+         * write.
+         */
+        private Map<String, String> receivePayload(S3Request request, boolean isCopy, Path file)
                 throws IOException {
             buckets.getWritableFile(request.bucket(), request.key());
+            Map<String, String> checksumHeaders = Map.of();
             var transfer = limiters.startTransfer(request.bucket());
             try (transfer;
                     OutputStream output = Files.newOutputStream(file)) {
                 if (isCopy) {
                     CopySource.copyPayload(request, buckets, output, MAX_PAYLOAD_BYTES, transfer);
                 } else {
-                    new BodyDecoder(
-                                    request,
-                                    connection.getBody(),
-                                    output,
-                                    MAX_PAYLOAD_BYTES,
-                                    transfer)
-                            .copyPayload();
+                    checksumHeaders =
+                            new BodyDecoder(
+                                            request,
+                                            connection.getBody(),
+                                            output,
+                                            MAX_PAYLOAD_BYTES,
+                                            transfer)
+                                    .copyPayload();
                 }
             } finally {
                 entry.bytes = transfer.getTotalBytes();
             }
             LocalFiles.sealFile(file);
+            return checksumHeaders;
         }
 
         private void sendResponse(S3Response response) throws IOException {

@@ -53,6 +53,17 @@ class StoreServerTest extends StoreServerFixture {
     }
 
     @Test
+    void repeatsAVerifiedChecksumInItsReply() {
+        // The CRC-32C of "123456789" is e3069283.
+        var response =
+                sdkClient.putObject(
+                        request -> request.bucket("data").key("object").checksumCRC32C("4waSgw=="),
+                        RequestBody.fromString("123456789"));
+
+        assertThat(response.checksumCRC32C()).isEqualTo("4waSgw==");
+    }
+
+    @Test
     void rejectsAWrongChecksumAndUnsupportedCalls() throws IOException {
         assertThatThrownBy(
                         () ->
