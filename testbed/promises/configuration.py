@@ -178,6 +178,7 @@ CONFIGURATIONS = {
         ),
     ),
     19: Configuration(fault_names=("all_empty_disks",) * 4),
+    20: Configuration(fault_names=("output_damage",) * 6),
 }
 
 

@@ -28,6 +28,7 @@ EXPORT_STEPS = [
     *[("PUT", f"^{EXPORT_PREFIX}", 8)] * 2,
     ("PUT", f"^{EXPORT_PREFIX}.*/_(manifest|SUCCESS)", 1),
 ]
+PART_FILE = re.compile(r"/_parts/[0-9a-f]{16}/[^/]+/[0-9a-f]{16}/")
 UPLOAD_TIMEOUT_SECONDS = 12
 TRIGGER_TIMEOUT_SECONDS = 4
 TASK_START_TIMEOUT_SECONDS = 40
@@ -241,6 +242,44 @@ class ExtendedFaults(ClusterFaults):
                     )
                 self.wait_during_store_outage(7, 10)
             self.clear_store_faults()
+
+    def inject_output_damage(self) -> None:
+        """Damage, replace or delete parts of a job, while the store holds its commit's listing."""
+        with self.hold_request([("PUT", PARTS, 6)], UPLOAD_TIMEOUT_SECONDS):
+            request = self.store.list_held_requests()[0]
+            match = re.match(r".*_parts/([0-9a-f]{16})/", request["key"])
+            assert match
+            prefix = f"{request['bucket']}/{match[0]}"
+            self.store.add_rule(
+                "LIST", f"^{re.escape(prefix)}", "HOLD_BEFORE", 0, ALL_REQUESTS
+            )
+            # Otherwise a second attempt has won, and the commit may have checked the parts.
+            _, report = self.api.call_leader("progress", f"GET /v1/jobs/{match[1]}")
+            if all(
+                stage["finished_task_count"] == stage["task_count"]
+                for stage in report.get("stages", [])
+            ):
+                raise ResourceBusyError
+            # The job's other parts arrive meanwhile.
+            self.sleep_randomly(0.2, 1)
+            directory = self.store_node.data_directory / prefix
+            paths = [
+                path
+                for path in self.choose_files(directory)
+                if PART_FILE.search(str(path))
+            ]
+            if not paths:
+                raise ResourceBusyError
+            self.record_fault("output_damage", [], len(paths))
+            for path in paths:
+                action = self.generator.choice(["corrupt", "corrupt", "delete", "move"])
+                with contextlib.suppress(FileNotFoundError):
+                    if action == "corrupt":
+                        self.corrupt_file(path)
+                    elif action == "delete":
+                        path.unlink()
+                    else:
+                        path.replace(self.generator.choice(paths))
 
     def inject_export_step_fault(self) -> None:
         self.interrupt_leader(EXPORT_STEPS, UPLOAD_TIMEOUT_SECONDS)
