@@ -7,7 +7,8 @@ import java.util.function.Consumer;
 
 /**
  * An external program for {@link Dataset#pipe} and {@link KeyedDataset#pipeByKey}. It must be
- * installed on every worker or be a side file, and its output must depend only on its input.
+ * installed on every worker or be a side file, and its output must depend only on its input, except
+ * {@link #withNondeterministicOutput}.
  *
  * @param arguments the program and its arguments, which no shell interprets
  * @param sideFileGlobs files that the program finds, read-only, in its working directory
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
  * @param timeout the longest running time of one process, or zero for no limit
  * @param sideDirectories trees of files that the program finds in its working directory
  * @param isTraced whether the files that the program reads are recorded, for reuse of its results
+ * @param isDeterministic whether the output depends only on the input
  */
 public record Command(
         List<String> arguments,
@@ -26,7 +28,8 @@ public record Command(
         long memoryBytes,
         Duration timeout,
         List<SideDirectory> sideDirectories,
-        boolean isTraced) {
+        boolean isTraced,
+        boolean isDeterministic) {
     public static final long DEFAULT_BATCH_BYTES = 256 << 20;
 
     /** The files below {@code uri}, which a program finds in the subdirectory {@code name}. */
@@ -82,7 +85,8 @@ public record Command(
                 memoryBytes,
                 timeout,
                 List.of(),
-                true);
+                /* isTraced= */ true,
+                /* isDeterministic= */ true);
     }
 
     /** A command with one core, no reserved memory and no timeout. */
@@ -136,6 +140,15 @@ public record Command(
         return createCopy(copy -> copy.timeout = timeout);
     }
 
+    /**
+     * For a program whose output differs between runs, for example by a date. Its results are saved
+     * in the store before anything reads them, and are then never computed again. If the store
+     * loses one that is needed, the job fails.
+     */
+    public Command withNondeterministicOutput() {
+        return createCopy(copy -> copy.isDeterministic = false);
+    }
+
     /** For a program that uses ptrace or setuid. No later job reuses its results. */
     public Command withoutTracing() {
         return createCopy(copy -> copy.isTraced = false);
@@ -156,6 +169,7 @@ public record Command(
         long memoryBytes = memoryBytes();
         Duration timeout = timeout();
         boolean isTraced = isTraced();
+        boolean isDeterministic = isDeterministic();
 
         Command buildCommand() {
             return new Command(
@@ -166,7 +180,8 @@ public record Command(
                     memoryBytes,
                     timeout,
                     sideDirectories,
-                    isTraced);
+                    isTraced,
+                    isDeterministic);
         }
     }
 }

@@ -359,6 +359,10 @@ public final class ResumptionPlanner {
                             : "it had not completed");
         }
 
+        if (stage.getPlan().getIsNondeterministic()
+                && !RetainedResults.isSaved(previous.getResult())) {
+            return Optional.of("its nondeterministic results had not been saved");
+        }
         if (submission.getDefinition().getVerifyDeterminism() && !source.getVerifyDeterminism()) {
             return Optional.of("it ran without --verify-determinism");
         }

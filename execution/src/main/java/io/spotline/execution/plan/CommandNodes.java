@@ -67,6 +67,7 @@ final class CommandNodes {
                 + (command.sideDirectories().isEmpty()
                         ? ""
                         : ", sideDirectories=" + command.sideDirectories())
+                + (command.isDeterministic() ? "" : ", nondeterministic")
                 + "]";
     }
 

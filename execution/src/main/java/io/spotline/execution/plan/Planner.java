@@ -137,6 +137,7 @@ final class Planner {
         plan.openStage = stage;
         if (stage != null
                 && (plan.consumers.size() > 1
+                        || stage.stage.getIsNondeterministic()
                         || stage.getOperatorCount() >= MAX_FUSED_OPERATOR_COUNT)) {
             materializeNode(node);
         }

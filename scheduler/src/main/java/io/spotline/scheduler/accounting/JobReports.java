@@ -109,6 +109,7 @@ public final class JobReports {
                         .setRebuiltTaskCount(stage.counters.rebuiltCount)
                         .setRestoredTaskCount(stage.counters.restoredCount)
                         .setStoreWaitShare(stage.counters.storeWaitFraction)
+                        .setHasDifferingResults(stage.counters.hasDifferingResults)
                         .setRawBytes((double) stage.results.rawBytes)
                         .setStoredBytes((double) stage.results.storedBytes)
                         .setSpilledBytes((double) stage.results.spilledBytes)

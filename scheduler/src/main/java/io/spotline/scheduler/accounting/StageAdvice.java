@@ -4,13 +4,28 @@ import io.spotline.scheduler.model.Attempt;
 import io.spotline.scheduler.model.StageRun;
 
 /** Says what a job can change where the engine may not, because the output could depend on it. */
-final class StageAdvice {
+public final class StageAdvice {
     private static final int MIN_PIPE_TASK_SECONDS = 10;
 
     private StageAdvice() {}
 
+    public static String describeDifferingResult(StageRun stage) {
+        return "two executions of a task of %s gave different records, so the loss of a worker can fail the job%s"
+                .formatted(stage, suggestDeclaration(stage));
+    }
+
+    /** Returns the end of a message about differing results, or "" if the stage has no command. */
+    public static String suggestDeclaration(StageRun stage) {
+        return stage.hasCommand()
+                ? "; if its command writes a date or depends on timing, declare it with Command.withNondeterministicOutput()"
+                : "";
+    }
+
     /** Returns "" for no advice; {@code maxTaskSeconds} covers the stage's finished tasks. */
     static String formatAdvice(StageRun stage, double maxTaskSeconds, long nowMicros) {
+        if (stage.counters.hasDifferingResults) {
+            return describeDifferingResult(stage);
+        }
         if (!stage.plan.getHasDefaultPipeBatches()) {
             return "";
         }

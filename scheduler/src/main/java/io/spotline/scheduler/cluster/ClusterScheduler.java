@@ -361,6 +361,8 @@ public final class ClusterScheduler implements Scheduler {
             case STAGE_COMPLETED -> {
                 components.progress.applyCompletion(
                         job, record.getStageCompleted(), record.getTimeMicros());
+                components.checkpoints.applyCompletion(
+                        job.stages.get(record.getStageCompleted().getStageIndex()));
                 components.verifier.completeSample(
                         job.stages.get(record.getStageCompleted().getStageIndex()));
                 components.planner.requestEvaluation(
@@ -461,6 +463,7 @@ public final class ClusterScheduler implements Scheduler {
 
         components.divisions.removeJob(job);
         components.verifier.removeJob(job);
+        components.repeater.removeJob(job);
         components.reuser.removeJob(job);
         components.ledger.removeJob(job);
         if (hasStarted) {
@@ -592,6 +595,7 @@ public final class ClusterScheduler implements Scheduler {
         components.ledger.updateWorkers();
         reconciler.shareRecomputedTimes();
         components.lineage.propagateChanges();
+        components.repeater.updateRepetitions();
         components.reclaimer.evictPartitions();
         components.diskArbiter.resolveDeadlock(jobsById.values());
         if (nowMicros >= nextRetryMicros) {

@@ -7,6 +7,7 @@ import io.spotline.scheduler.disk.DiskArbiter;
 import io.spotline.scheduler.disk.DiskReclaimer;
 import io.spotline.scheduler.dispatch.AttemptClassifier;
 import io.spotline.scheduler.dispatch.BranchAdmitter;
+import io.spotline.scheduler.dispatch.CommandRepeater;
 import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.dispatch.HangBreaker;
 import io.spotline.scheduler.dispatch.LeaseManager;
@@ -94,6 +95,7 @@ final class SchedulerComponents {
     final ProtectionPlanner planner;
     final HealthMonitor health;
     final DeterminismVerifier verifier;
+    final CommandRepeater repeater;
     final TaskDispatcher dispatcher;
     final RangeAssigner rangeAssigner;
     final Speculator speculator;
@@ -187,6 +189,7 @@ final class SchedulerComponents {
                         outbox);
         verifier = new DeterminismVerifier(fleet, progress, catalog, outbox);
         LeaseManager leases = new LeaseManager(fleet, attempts, failures, verifier, outbox);
+        repeater = new CommandRepeater(fleet, attempts, leases, outbox);
         AttemptClassifier classifier = new AttemptClassifier(attempts, copyCosts, outbox);
         rangeAssigner = new RangeAssigner(fleet, leases, divisions);
         dispatcher = new TaskDispatcher(fleet, leases, copyCosts, outbox);
@@ -218,6 +221,7 @@ final class SchedulerComponents {
                         failures,
                         partRebuilder,
                         verifier,
+                        repeater,
                         planner,
                         outbox);
         lifecycle =

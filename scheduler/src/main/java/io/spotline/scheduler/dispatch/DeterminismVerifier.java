@@ -3,6 +3,7 @@ package io.spotline.scheduler.dispatch;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.TaskSucceeded;
+import io.spotline.scheduler.accounting.StageAdvice;
 import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
@@ -50,6 +51,7 @@ public final class DeterminismVerifier {
     /** Call with each result of {@code stage}, including runs and pieces. */
     public void observeResult(StageRun stage, PartitionInfo result) {
         if (result.hasUnverifiedOperatorIndex()
+                && !stage.plan.getIsNondeterministic()
                 && !stage.job.submission.getDefinition().getVerifyDeterminism()) {
             samplesByStage.computeIfAbsent(
                     stage, _ -> new Sample(result.getUnverifiedOperatorIndex(), new HashSet<>()));
@@ -59,7 +61,8 @@ public final class DeterminismVerifier {
     /** Returns whether the result can be accepted. Otherwise the task runs again, or has failed. */
     public boolean verifyResult(Task task, WorkerState worker, TaskSucceeded result) {
         JobRun job = task.stage.job;
-        if (task.partition.hasResult && !hasFirstRun(task)) {
+        if ((task.partition.hasResult && !hasFirstRun(task))
+                || task.stage.plan.getIsNondeterministic()) {
             return true;
         }
         FirstRun first = firstRunsByTask.remove(task);
@@ -69,11 +72,7 @@ public final class DeterminismVerifier {
                 return true;
             }
             firstRunsByTask.put(task, new FirstRun(worker, result));
-            long micros = result.getPartition().getComputeMicros();
-            task.stage.addRecomputedMicros(micros);
-            job.counters.setVerificationSeconds(
-                    job.counters.getVerificationSeconds()
-                            + task.stage.demand.coreCount() * micros / 1e6);
+            task.stage.addVerificationMicros(result.getPartition().getComputeMicros());
             outbox.getMessage(worker).addDeletedPartitions(task.partition.createKey());
             return false;
         }
@@ -93,7 +92,7 @@ public final class DeterminismVerifier {
         progress.failJob(
                 job,
                 Failure.newBuilder()
-                        .setMessage(message)
+                        .setMessage(message + StageAdvice.suggestDeclaration(task.stage))
                         .setStageName(task.stage.plan.getName())
                         .setOperatorName(names.get(index))
                         .setInput("partition " + task.index)
@@ -155,7 +154,8 @@ public final class DeterminismVerifier {
         return partition.hasResult
                 ? isAwaitingRebuild(partition)
                 : hasFirstRun(partition.task)
-                        || partition.stage.job.submission.getDefinition().getVerifyDeterminism();
+                        || (partition.stage.job.submission.getDefinition().getVerifyDeterminism()
+                                && !partition.stage.plan.getIsNondeterministic());
     }
 
     /** Returns whether a copy of {@code partition} would cancel the rebuild that verifies it. */

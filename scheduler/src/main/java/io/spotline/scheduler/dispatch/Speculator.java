@@ -85,6 +85,7 @@ public final class Speculator {
                                         > HEDGING_LOSS_COUNT;
                 for (Attempt attempt : stage.attempts) {
                     if (attempt.isBlocked
+                            || attempt.isRepetition
                             || attempt.hasDuplicate()
                             || !attempt.task.partition.isRequired()) {
                         continue;

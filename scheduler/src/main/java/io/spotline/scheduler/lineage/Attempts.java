@@ -318,6 +318,7 @@ public final class Attempts {
                                 stage.results.count == stage.partitions.size()
                                         || stage.isExcluded())
                 .flatMap(stage -> stage.attempts.stream())
+                .filter(attempt -> !attempt.isRepetition)
                 .filter(
                         attempt ->
                                 attempt.task.partition.isAvailable()

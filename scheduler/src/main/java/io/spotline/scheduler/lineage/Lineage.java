@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>A partition is required until its first result, and while something demands it.
  *   <li>A required partition without a holder is restored if it is in a saved checkpoint or has a
- *       store copy, and is otherwise computed.
+ *       store copy, and is otherwise computed, unless it is irreplaceable.
  *   <li>A task that must be computed demands its inputs until an attempt has fetched them.
  * </ol>
  *
@@ -31,6 +31,7 @@ public final class Lineage {
     private final Deque<Partition> changedPartitions = new ArrayDeque<>();
     private final SequencedSet<Task> changedDivisions = new LinkedHashSet<>();
     private final SequencedSet<Partition> lostFilesWithStoreCopy = new LinkedHashSet<>();
+    private final SequencedSet<Partition> unsavedResults = new LinkedHashSet<>();
 
     /** Call after a change to the holders, attempts, result or checkpoint of {@code partition}. */
     public void markChanged(Partition partition) {
@@ -92,7 +93,14 @@ public final class Lineage {
         Task task = partition.task;
         boolean isAbsent = partition.isRequired() && !partition.isAvailable();
         boolean mustRestore = isAbsent && partition.isRestorable() && !partition.isRestoring;
-        boolean mustCompute = isAbsent && !partition.isRestorable();
+        boolean mustCompute = partition.mustBeComputed();
+        if (stage.plan.getIsNondeterministic()
+                && partition.isAvailable()
+                && !partition.isIrreplaceable()) {
+            unsavedResults.add(partition);
+        } else if (stage.plan.getIsNondeterministic()) {
+            unsavedResults.remove(partition);
+        }
         if (!mustCompute || task.division != null) {
             markScanned(task);
         }
@@ -128,6 +136,11 @@ public final class Lineage {
             stage.lineage.scanWaitingIndexes.clear(task.index + 1);
             markChanged(stage.partitions.get(task.index + 1));
         }
+    }
+
+    /** Returns the results whose stages cannot complete until they are uploaded. */
+    public SequencedSet<Partition> getUnsavedResults() {
+        return unsavedResults;
     }
 
     /** Call for a lost partition or piece that has a store copy. */

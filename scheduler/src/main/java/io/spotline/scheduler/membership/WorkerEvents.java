@@ -15,6 +15,7 @@ import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.scheduler.disk.DiskReclaimer;
+import io.spotline.scheduler.dispatch.CommandRepeater;
 import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.division.Divisions;
 import io.spotline.scheduler.failure.FailureHandler;
@@ -56,6 +57,7 @@ public final class WorkerEvents {
     private final FailureHandler failures;
     private final PartRebuilder partRebuilder;
     private final DeterminismVerifier verifier;
+    private final CommandRepeater repeater;
     private final ProtectionPlanner planner;
 
     private final Outbox outbox;
@@ -74,6 +76,7 @@ public final class WorkerEvents {
             FailureHandler failures,
             PartRebuilder partRebuilder,
             DeterminismVerifier verifier,
+            CommandRepeater repeater,
             ProtectionPlanner planner,
             Outbox outbox) {
         this.jobsById = jobsById;
@@ -89,6 +92,7 @@ public final class WorkerEvents {
         this.failures = failures;
         this.partRebuilder = partRebuilder;
         this.verifier = verifier;
+        this.repeater = repeater;
         this.planner = planner;
 
         this.outbox = outbox;
@@ -280,6 +284,11 @@ public final class WorkerEvents {
         addTaskTimes(stage.job.counters, result);
         verifier.observeResult(stage, result.getPartition());
         Attempt attempt = worker.attemptsById.get(result.getAttemptId());
+        if (attempt != null && attempt.isRepetition) {
+            repeater.compareResult(attempt, result.getPartition());
+            return;
+        }
+        repeater.observeResult(stage);
         if (stage.isPiece(result.getPartition().getKey())) {
             if (attempt != null) {
                 attempts.removeAttempt(attempt);
@@ -335,6 +344,9 @@ public final class WorkerEvents {
         }
         attempts.removeAttempt(attempt);
         attempt.task.stage.addRecomputedMicros(result.getComputeMicros());
+        if (attempt.isRepetition) {
+            return;
+        }
         if (result.getKind() == FailureKind.FAILURE_KIND_INDIVISIBLE) {
             divisions.forbidDivision(attempt.task, result.getFailure().getMessage());
         } else if (!(result.getOutOfMemory() && divisions.handleOutOfMemory(attempt))) {
@@ -401,6 +413,7 @@ public final class WorkerEvents {
             checkpoints.finishUpload(partition, result);
         } else if (partition != null) {
             checkpoints.finishRestore(partition, result);
+            catalog.checkRestoredObject(partition);
         }
     }
 

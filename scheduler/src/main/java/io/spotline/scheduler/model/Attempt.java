@@ -61,6 +61,9 @@ public final class Attempt {
 
     public boolean wasDuplicated;
 
+    /** Whether the attempt repeats a task whose result exists, only to compare the digests. */
+    public boolean isRepetition;
+
     /** Whether the task no longer counts on this attempt to finish. */
     public boolean isHanging;
 

@@ -33,6 +33,9 @@ public sealed class Partition permits Piece {
     public long storedBytes;
     public long computeMicros;
 
+    /** When this leader accepted the first result; 0 if an earlier one did. */
+    public long resultMicros;
+
     /** Null once the stage has completed, and in a job without counters or a rejects output. */
     public @Nullable SideOutput sideOutput;
 
@@ -157,7 +160,13 @@ public sealed class Partition permits Piece {
     }
 
     public boolean mustBeComputed() {
-        return isRequired() && !isAvailable() && !isRestorable();
+        return isRequired() && !isAvailable() && !isRestorable() && !isIrreplaceable();
+    }
+
+    /** Returns whether another execution could give other records, and this result is final. */
+    public boolean isIrreplaceable() {
+        return stage.plan.getIsNondeterministic()
+                && (objectId != 0 || stage.progress.isCompletionProposed);
     }
 
     public boolean isRestorable() {

@@ -9,6 +9,9 @@ public final class StageCheckpoint {
 
     public long uploadedBytes;
 
+    /** The number of partitions in {@link #uploadedBytes}. */
+    public int uploadedCount;
+
     /** Whether a leader has started the upload of a {@link Partition#storeCopyId store copy}. */
     public boolean hasStoreCopies;
 

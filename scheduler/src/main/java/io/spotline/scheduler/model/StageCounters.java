@@ -10,6 +10,13 @@ public final class StageCounters {
     /** The fraction of its slot time in which the mean task waited for the store. */
     public double storeWaitFraction;
 
+    /** See {@code StageReport.has_differing_results}. */
+    public boolean hasDifferingResults;
+
+    public void recordDifferingResult() {
+        hasDifferingResults = true;
+    }
+
     public void recordRebuild() {
         rebuiltCount++;
     }
@@ -27,6 +34,7 @@ public final class StageCounters {
     void inheritReport(StageReport report) {
         storeWaitFraction = report.getStoreWaitShare();
         rebuiltCount = report.getRebuiltTaskCount();
+        hasDifferingResults = report.getHasDifferingResults();
         restoredCount = report.getRestoredTaskCount();
     }
 }

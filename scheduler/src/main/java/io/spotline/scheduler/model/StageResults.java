@@ -64,6 +64,14 @@ public final class StageResults {
         countResult();
     }
 
+    /** Replaces the lost result of a nondeterministic {@code partition}, which nothing has read. */
+    public void replaceResult(Partition partition, PartitionInfo info) {
+        addFile(partition, -1);
+        count--;
+        // The second execution has been counted as recomputed.
+        recordResult(partition, info.toBuilder().setComputeMicros(partition.computeMicros).build());
+    }
+
     public void addSpilledBytes(long byteCount) {
         spilledBytes += byteCount;
     }

@@ -10,6 +10,7 @@ import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
+import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageLayout;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -310,6 +311,24 @@ public final class StageRun {
     /** Counts the time of an attempt as recomputed, for each of its slots. */
     public void addRecomputedMicros(long attemptMicros) {
         job.addRecomputedMicros(demand.coreCount() * attemptMicros);
+    }
+
+    /** Counts the time of an attempt that only served a comparison. */
+    public void addVerificationMicros(long attemptMicros) {
+        addRecomputedMicros(attemptMicros);
+        job.counters.setVerificationSeconds(
+                job.counters.getVerificationSeconds() + demand.coreCount() * attemptMicros / 1e6);
+    }
+
+    public boolean hasCommand() {
+        StageGraph graph = job.submission.getGraph();
+        return planIndex < graph.getStageIdentitiesCount()
+                && graph.getStageIdentities(planIndex).getHasCommand();
+    }
+
+    /** Returns whether the stage's results are final, so that its consumers may start. */
+    public boolean isReadable() {
+        return !plan.getIsNondeterministic() || checkpoint.wasSaved;
     }
 
     public void addPieceMicros(long attemptMicros) {

@@ -107,7 +107,7 @@ public final class InventoryQueue {
             } else if (digests[index] == digest) {
                 catalog.acceptCopy(partition, entry.worker());
             } else {
-                catalog.rejectDigest(partition, digest);
+                catalog.rejectCopy(partition, digest, entry.worker());
             }
         }
     }

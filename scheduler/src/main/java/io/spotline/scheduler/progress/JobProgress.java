@@ -71,7 +71,8 @@ public final class JobProgress {
                 job.advancedStages.addAll(stage.consumers);
             } else if (!stage.progress.isResolutionProposed
                     && stage.progress.completedInputCount == stage.plan.getInputsCount()
-                    && !job.branches.isAwaitedBy(stage)) {
+                    && !job.branches.isAwaitedBy(stage)
+                    && stage.inputs.stream().allMatch(StageRun::isReadable)) {
                 stage.progress.isResolutionProposed = true;
                 StageLayout layout = stage.inputEdges.chooseLayout();
                 outbox.proposeRecord(
@@ -83,7 +84,9 @@ public final class JobProgress {
                                                 .setLayout(layout)));
             } else if (!stage.progress.isCompletionProposed
                     && stage.isResolved()
-                    && stage.results.count == stage.partitions.size()) {
+                    && stage.results.count == stage.partitions.size()
+                    && (!stage.plan.getIsNondeterministic()
+                            || stage.checkpoint.uploadedCount == stage.partitions.size())) {
                 checkHeaderDefinitions(stage);
                 checkRejectedRecordCount(stage);
                 if (job.isEnding) {
@@ -276,7 +279,10 @@ public final class JobProgress {
             int index = partition.index;
             if (!partition.hasResult) {
                 stage.results.recordResult(partition, describeResult(record, partition));
-                partition.recordObject(stage.isSink() ? record.getObjectIds(index) : 0);
+                partition.recordObject(
+                        stage.isSink() || stage.plan.getIsNondeterministic()
+                                ? record.getObjectIds(index)
+                                : 0);
                 lineage.markChanged(partition);
             }
         }
@@ -342,7 +348,7 @@ public final class JobProgress {
                     .addRawBytes(partition.rawBytes)
                     .addStoredBytes(partition.storedBytes)
                     .addComputeMicros(partition.computeMicros);
-            if (stage.isSink()) {
+            if (stage.isSink() || stage.plan.getIsNondeterministic()) {
                 record.addObjectIds(partition.objectId);
             }
         }

@@ -4,6 +4,7 @@ import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Stage;
+import io.spotline.scheduler.accounting.StageAdvice;
 import io.spotline.scheduler.grid.ShardCatalog;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
@@ -56,13 +57,17 @@ public final class PartitionCatalog {
         partition.task.clearMeasurement();
         if (!partition.hasResult) {
             stage.results.recordResult(partition, info);
+            partition.resultMicros = outbox.getNowMicros();
         } else if (partition.digest != info.getDigest()) {
-            if (partition.isAvailable()) {
-                discardDuplicate(partition, worker);
-            } else {
+            if (!stage.plan.getIsNondeterministic() && !partition.isAvailable()) {
                 rejectDigest(partition, info.getDigest());
+                return;
             }
-            return;
+            if (!isReplaceable(partition, info)) {
+                discardDuplicate(partition, worker);
+                return;
+            }
+            stage.results.replaceResult(partition, info);
         }
         if (stage.isSink()) {
             if (partition.objectId == 0) {
@@ -75,6 +80,13 @@ public final class PartitionCatalog {
         }
     }
 
+    /** A file without the side output is a copy from after a completion that has been undone. */
+    private static boolean isReplaceable(Partition partition, PartitionInfo file) {
+        return !partition.isAvailable()
+                && !partition.isIrreplaceable()
+                && (file.hasSideOutput() || partition.sideOutput == null);
+    }
+
     /** Accepts a copy whose digest the caller has checked. {@code partition} is not of a sink. */
     public void acceptCopy(Partition partition, WorkerState worker) {
         addHolder(partition, worker);
@@ -83,18 +95,37 @@ public final class PartitionCatalog {
 
     /** Readers verify the first result's digest, so a second attempt's other bytes reach nobody. */
     private void discardDuplicate(Partition partition, WorkerState worker) {
-        outbox.logMessage(
-                partition.stage.job.id,
-                "discarded a second result of partition %d of %s from %s, whose digest differs from the first; a rebuild of this stage can fail the job as nondeterministic"
-                        .formatted(partition.task.index, partition.stage, worker));
+        StageRun stage = partition.stage;
+        if (!stage.plan.getIsNondeterministic()) {
+            if (stage.hasCommand() && !stage.isSink()) {
+                stage.counters.recordDifferingResult();
+            }
+            outbox.logMessage(
+                    stage.job.id,
+                    "discarded a second result of partition %d of %s from %s, whose digest differs from the first; a rebuild of this stage can fail the job as nondeterministic%s"
+                            .formatted(
+                                    partition.task.index,
+                                    stage,
+                                    worker,
+                                    StageAdvice.suggestDeclaration(stage)));
+        }
         // A worker that already held the partition has kept that file.
         if (!partition.holders.contains(worker)) {
             deleteCopy(partition, worker);
         }
     }
 
+    /** Call if {@code worker} has a file with another {@code digest} than its completed stage. */
+    void rejectCopy(Partition partition, long digest, WorkerState worker) {
+        if (partition.stage.plan.getIsNondeterministic()) {
+            discardDuplicate(partition, worker);
+        } else {
+            rejectDigest(partition, digest);
+        }
+    }
+
     /** Fails the job, because {@code digest} differs from that of the partition's first result. */
-    void rejectDigest(Partition partition, long digest) {
+    private void rejectDigest(Partition partition, long digest) {
         StageRun stage = partition.stage;
         if (stage.job.reuse.getStage(stage.index).hasResult()) {
             progress.failStaleReuse(
@@ -105,9 +136,29 @@ public final class PartitionCatalog {
         }
     }
 
+    /**
+     * Call after a restore of {@code partition}. Fails the job if only the store had the result.
+     */
+    public void checkRestoredObject(Partition partition) {
+        StageRun stage = partition.stage;
+        if (partition.isIrreplaceable() && partition.objectId == 0) {
+            progress.failJob(
+                    stage.job,
+                    Failure.newBuilder()
+                            .setMessage(
+                                    "the store has lost the saved result of %s, which is not computed again, because its command is declared withNondeterministicOutput(); submit the job again, or resume it with --rerun %d"
+                                            .formatted(partition.task, stage.planIndex))
+                            .setStageName(stage.plan.getName())
+                            .setBranchName(stage.getBranchName())
+                            .build());
+        }
+    }
+
     private void cancelRedundantAttempts(Partition partition) {
         if (!partition.task.attempts.isEmpty() && partition.isAvailable()) {
-            partition.task.attempts.forEach(attempts::cancelAttempt);
+            partition.task.attempts.stream()
+                    .filter(attempt -> !attempt.isRepetition)
+                    .forEach(attempts::cancelAttempt);
         }
     }
 
@@ -182,12 +233,13 @@ public final class PartitionCatalog {
                 .setMessage(
                         String.format(
                                 "nondeterministic function: two runs of partition %d of %s gave different records (digests %s and %s)."
-                                        + " One of the operators [%s] depends on something other than its input, such as time, random numbers or shared state",
+                                        + " One of the operators [%s] depends on something other than its input, such as time, random numbers or shared state%s",
                                 partition.task.index,
                                 partition.stage,
                                 Identifiers.formatId(partition.digest),
                                 Identifiers.formatId(digest),
-                                operatorNames))
+                                operatorNames,
+                                StageAdvice.suggestDeclaration(partition.stage)))
                 .setStageName(plan.getName())
                 .setBranchName(partition.stage.getBranchName())
                 .setOperatorName(operatorNames)

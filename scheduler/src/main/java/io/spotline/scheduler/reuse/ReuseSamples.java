@@ -94,6 +94,7 @@ final class ReuseSamples {
                 costs[partition.index] = rebuildMicros;
             }
             if (partition.recordCount > 0
+                    && !stage.plan.getIsNondeterministic()
                     && (cheapest == null || rebuildMicros < cheapest.costMicros())) {
                 cheapest = new Candidate(partition, rebuildMicros);
             }

@@ -302,6 +302,7 @@ public final class AttemptSplitter {
     private static boolean canSplit(Attempt attempt) {
         Task task = attempt.task;
         return !attempt.isBlocked
+                && !attempt.isRepetition
                 && !attempt.isAwaitingPieces
                 && !task.isIndivisible
                 && !(task.failures != null && task.failures.needsIsolation)

@@ -18,6 +18,7 @@ import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.WorkerState;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -31,7 +32,7 @@ import java.util.stream.Stream;
 /**
  * Paces the object store traffic of checkpoints, and proposes and applies their records. A few
  * uploads run at full speed, so that a revocation wastes little, and they yield to restores, input
- * and output, which block progress.
+ * and output, which block progress. So do the results of nondeterministic stages, which go first.
  */
 public final class CheckpointTransfers {
     private static final int YIELDING_UPLOAD_COUNT = 2;
@@ -67,6 +68,10 @@ public final class CheckpointTransfers {
     private final Set<Partition> unsavedPartitions = new LinkedHashSet<>();
 
     private final Map<StageRun, Integer> unsavedCountsByStage = new LinkedHashMap<>();
+
+    /** Completed nondeterministic stages, whose objects exist and whose record is due. */
+    private final List<StageRun> uploadedStages = new ArrayList<>();
+
     private final Fleet fleet;
     private final Lineage lineage;
     private final Attempts attempts;
@@ -112,6 +117,13 @@ public final class CheckpointTransfers {
         proposeIfUploaded(stage);
     }
 
+    /** Call when {@code stage} has completed, also by the record of an earlier leader. */
+    public void applyCompletion(StageRun stage) {
+        if (stage.plan.getIsNondeterministic()) {
+            uploadedStages.add(stage);
+        }
+    }
+
     /** Stops uploading a pending checkpoint. Its objects stay, so it can be resumed. */
     public void suspendCheckpoint(StageRun stage) {
         if (unsavedCountsByStage.remove(stage) != null) {
@@ -124,13 +136,18 @@ public final class CheckpointTransfers {
         }
     }
 
-    /** Gives up the checkpoint of a stage that no rebuild can reach any more. */
+    /**
+     * Gives up the checkpoint of a stage that no rebuild can reach any more. The repair of a later
+     * checkpoint or of a part can, so that of a nondeterministic stage stays until the job ends.
+     */
     public void releaseCheckpoint(StageRun stage) {
         boolean hasObjects =
                 stage.checkpoint.state != CheckpointState.NONE
                         || stage.checkpoint.uploadedBytes > 0
                         || stage.checkpoint.hasStoreCopies;
-        if (hasObjects && stage.checkpoint.state != CheckpointState.RELEASED) {
+        if (hasObjects
+                && stage.checkpoint.state != CheckpointState.RELEASED
+                && !stage.plan.getIsNondeterministic()) {
             applyRelease(stage);
             outbox.proposeRecord(
                     stage.job.id,
@@ -161,6 +178,7 @@ public final class CheckpointTransfers {
     /** Takes {@code objectIds}, which this job or the one that it resumes has saved. */
     public void adoptCheckpoint(StageRun stage, List<Long> objectIds) {
         stage.checkpoint.wasSaved = true;
+        stage.job.advancedStages.addAll(stage.consumers);
         if (stage.checkpoint.state != CheckpointState.RELEASED) {
             suspendCheckpoint(stage);
             stage.checkpoint.state = CheckpointState.SAVED;
@@ -195,6 +213,11 @@ public final class CheckpointTransfers {
         }
         partition.recordObject(objectId);
         stage.checkpoint.uploadedBytes += partition.storedBytes;
+        stage.checkpoint.uploadedCount++;
+        if (stage.plan.getIsNondeterministic()) {
+            lineage.markChanged(partition);
+            stage.job.advancedStages.add(stage);
+        }
         if (unsavedPartitions.remove(partition)) {
             lineage.addDemand(partition, -1);
             unsavedCountsByStage.merge(stage, -1, Integer::sum);
@@ -232,6 +255,11 @@ public final class CheckpointTransfers {
                 job.counters.getUploadedBytes() + (double) partition.storedBytes);
         if (isTracked) {
             bandwidth.addUpload(partition.storedBytes);
+        }
+        if (partition.stage.plan.getIsNondeterministic()
+                && result.getPartition().getDigest() != partition.digest) {
+            // The result was lost and replaced during its upload.
+            return;
         }
         if (partition.stage.checkpoint.state != CheckpointState.SAVED) {
             acceptObject(partition, result.getTransferId());
@@ -282,7 +310,8 @@ public final class CheckpointTransfers {
                     job.id,
                     "checkpoint object of "
                             + partition.task
-                            + " is corrupt or absent; repairing it from lineage");
+                            + " is corrupt or absent"
+                            + (partition.isIrreplaceable() ? "" : "; repairing it from lineage"));
         }
     }
 
@@ -300,6 +329,8 @@ public final class CheckpointTransfers {
     public void removeJob(JobRun job) {
         removeTransfers(transfer -> transfer.partition().stage.job == job);
         unsavedPartitions.removeIf(partition -> partition.stage.job == job);
+        lineage.getUnsavedResults().removeIf(partition -> partition.stage.job == job);
+        uploadedStages.removeIf(stage -> stage.job == job);
         unsavedCountsByStage.keySet().removeIf(stage -> stage.job == job);
     }
 
@@ -345,8 +376,13 @@ public final class CheckpointTransfers {
         }
         boolean mustYield = !restoresById.isEmpty() || attempts.isStoreInUse();
         if (nowMicros >= retryMicros) {
-            startUploads(mustYield);
+            startUploads(lineage.getUnsavedResults(), /* mustYield= */ false);
+            startUploads(unsavedPartitions, mustYield);
         }
+        uploadedStages.stream()
+                .filter(stage -> stage.checkpoint.state == CheckpointState.NONE)
+                .forEach(this::startCheckpoint);
+        uploadedStages.clear();
         bandwidth.observeInterval(
                 elapsedSeconds,
                 uploadsById.size(),
@@ -388,13 +424,13 @@ public final class CheckpointTransfers {
         }
     }
 
-    private void startUploads(boolean mustYield) {
+    private void startUploads(Set<Partition> partitions, boolean mustYield) {
         int maxUploadCount =
                 mustYield
                         ? YIELDING_UPLOAD_COUNT
                         : Math.clamp(
                                 fleet.getWorkerCount() / 6, MIN_UPLOAD_COUNT, MAX_UPLOAD_COUNT);
-        for (Partition partition : unsavedPartitions) {
+        for (Partition partition : partitions) {
             if (uploadsById.size()
                     >= (isLatencyBound(mustYield) ? MAX_UPLOAD_COUNT : maxUploadCount)) {
                 return;

@@ -106,7 +106,9 @@ public final class StoreCopier {
         return file.storeCopyId == 0
                 && file.computeMicros >= MIN_COMPUTE_MICROS
                 && file.storedBytes <= MAX_FILE_BYTES
-                && (file instanceof Piece piece ? piece.range != null : !file.stage.isCompleted())
+                && (file instanceof Piece piece
+                        ? piece.range != null
+                        : !file.stage.isCompleted() && !file.stage.plan.getIsNondeterministic())
                 && file.stage.checkpoint.state != CheckpointState.RELEASED
                 && isInUse(file);
     }

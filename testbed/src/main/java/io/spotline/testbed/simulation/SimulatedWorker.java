@@ -196,6 +196,15 @@ final class SimulatedWorker {
         return null;
     }
 
+    /** Like {@link #readReplica(SimulatedPartition)}, and drops a file with another digest. */
+    WorkerDisk.@Nullable Replica readReplica(SimulatedPartition partition, long digest) {
+        WorkerDisk.Replica replica = disk.findReplica(partition);
+        if (replica != null && replica.content.digest() != digest) {
+            disk.removeReplica(partition);
+        }
+        return readReplica(partition);
+    }
+
     void reportEvent(WorkerEvent.Builder event) {
         if (connection != null) {
             if (unsentEvents.isEmpty()) {

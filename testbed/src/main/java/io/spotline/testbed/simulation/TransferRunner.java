@@ -74,8 +74,9 @@ final class TransferRunner {
             failAfterTimeout(transfer, source);
             return;
         }
-        WorkerDisk.Replica replica = source.readReplica(transfer.partition);
-        if (replica == null || replica.content.digest() != transfer.order.getDigest()) {
+        WorkerDisk.Replica replica =
+                source.readReplica(transfer.partition, transfer.order.getDigest());
+        if (replica == null) {
             rejectSource(transfer);
             return;
         }
@@ -164,8 +165,9 @@ final class TransferRunner {
     }
 
     private void startUpload(ActiveTransfer transfer) {
-        WorkerDisk.Replica replica = worker.readReplica(transfer.partition);
-        if (replica == null || replica.content.digest() != transfer.order.getDigest()) {
+        WorkerDisk.Replica replica =
+                worker.readReplica(transfer.partition, transfer.order.getDigest());
+        if (replica == null) {
             rejectSource(transfer);
             return;
         }

@@ -332,7 +332,7 @@ public final class PartitionStore implements AutoCloseable {
     public @Nullable IndexedFile openIndexedFile(PartitionId id, long digest) {
         StoredPartition partition = findPartition(id, digest);
         if (partition == null) {
-            reportIfAbsent(id);
+            reportIfAbsent(id, digest);
             return null;
         }
         OpenFileCache.Entry entry = openFiles.acquireEntry(partition.getFileId());
@@ -432,6 +432,21 @@ public final class PartitionStore implements AutoCloseable {
                     if (!partitions.containsKey(id)) {
                         events.reportEvent(
                                 WorkerEvent.newBuilder().setCorruptPartition(id.toKey()));
+                    }
+                });
+    }
+
+    /**
+     * Like {@link #reportIfAbsent(PartitionId)}, and drops a file with another digest. That is the
+     * earlier result of a nondeterministic task, which has been computed again.
+     */
+    public void reportIfAbsent(PartitionId id, long digest) {
+        reportIfAbsent(id);
+        loop.postAction(
+                () -> {
+                    StoredPartition partition = partitions.get(id);
+                    if (partition != null && partition.getInfo().getDigest() != digest) {
+                        dropPartition(partition, "the job uses another result of its task");
                     }
                 });
     }

@@ -77,7 +77,7 @@ public final class PartitionTransfer implements DiskMonitor.FileWriter {
         // Looking the partition up here orders it before the leader's later deletions.
         StoredPartition existing = partitions.acquirePartition(id, transfer.getDigest());
         if (existing == null && transfer.getKind() == TransferKind.TRANSFER_KIND_UPLOAD) {
-            partitions.reportIfAbsent(id);
+            partitions.reportIfAbsent(id, transfer.getDigest());
         }
         services.getLoop()
                 .runBlocking(
