@@ -125,7 +125,8 @@ public record Command(
 
     /**
      * States the peak memory of a process. A worker runs only as many as fit in its {@code
-     * --command-memory}. It does not measure or limit their actual use.
+     * --command-memory}. Actual use is reported, and not limited. If a process is killed for
+     * memory, the engine raises the reservation.
      */
     public Command withMemoryBytes(long memoryBytes) {
         return createCopy(copy -> copy.memoryBytes = memoryBytes);

@@ -3,6 +3,8 @@ package io.spotline.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.CommandUsage;
+import io.spotline.protocol.message.StageReport;
 import io.spotline.system.jobs.HeavyToolJob;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -80,6 +82,35 @@ class HeavyToolIT extends WorkerFaultFixture {
 
         assertThat(awaitLines(submitTool("cat >/dev/null; cat index", index, Map.of())))
                 .containsOnly("intact");
+    }
+
+    @Test
+    void measuresAPipelineAndRaisesItsReservationAfterAKill() throws Exception {
+        startWorker("--command-memory=16g");
+        Path marker = directory.resolve("killed");
+        // Each tail holds its only line of 100 MiB until the sleep ends.
+        String script =
+                "cat; hold() { (head -c 100M /dev/zero; sleep 1) | tail -n 1 >/dev/null; };"
+                        + " if mkdir \"$(cat index)\"; then hold & hold; wait; kill -9 $$; fi";
+
+        String jobId =
+                submitTool(
+                        script,
+                        Files.writeString(directory.resolve("index"), marker.toString()),
+                        Map.of());
+
+        assertThat(awaitLines(jobId)).hasSize(8);
+        StageReport stage =
+                cluster.client.getJob(jobId).getStagesList().stream()
+                        .filter(report -> report.getCommandsCount() > 0)
+                        .findFirst()
+                        .orElseThrow();
+        CommandUsage usage = stage.getCommands(0);
+        assertThat(usage.getMemoryKillCount()).isEqualTo(1);
+        assertThat(usage.getProcessCount()).isGreaterThanOrEqualTo(9);
+        assertThat(usage.getCpuSeconds()).isPositive();
+        assertThat(usage.getPeakMemoryBytes()).isBetween(100.0 * MIB, 300.0 * MIB);
+        assertThat(stage.getCommandMemoryBytes()).isEqualTo(2 * usage.getPeakMemoryBytes());
     }
 
     private void startWorker(String option) throws Exception {

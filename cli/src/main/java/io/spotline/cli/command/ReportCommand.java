@@ -2,6 +2,7 @@ package io.spotline.cli.command;
 
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.display.BreakdownFormats;
+import io.spotline.cli.display.CommandFormats;
 import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.display.TraceEventWriter;
 import io.spotline.cli.error.ExitCode;
@@ -62,6 +63,7 @@ final class ReportCommand extends JobCommand {
                 JobFormats.formatSummary(client.omitReleasedData(report))
                         + "\n"
                         + JobFormats.formatStageCosts(report)
+                        + CommandFormats.formatCommands(report)
                         + BreakdownFormats.formatBreakdown(report)
                         + JobFormats.formatFailure(report));
         return waits ? WaitOptions.getExitCode(report) : ExitCode.SUCCESS;

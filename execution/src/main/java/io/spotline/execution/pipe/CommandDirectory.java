@@ -158,6 +158,10 @@ final class CommandDirectory implements Closeable {
     public void close() {
         if (process != null) {
             process.close();
+            context.task()
+                    .getEnvironment()
+                    .recordCommandUsage(
+                            process.describeUsage().setOperatorName(context.name()).build());
             process = null;
         }
     }

@@ -9,6 +9,7 @@ import io.spotline.execution.process.ChildProcess;
 import io.spotline.execution.process.ProcessExit;
 import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.execution.trace.CommandObserver;
+import io.spotline.protocol.message.CommandUsage;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.FileOutputStream;
@@ -66,6 +67,7 @@ final class CommandProcess implements Closeable {
     private final Runnable outputListener;
     private final @Nullable CommandObserver observer;
     private final CommandSession session;
+    private final MemoryMonitor memory = new MemoryMonitor();
     private final ChildProcess process;
     private final OutputStream input;
     private final PipeCopier outputCopier;
@@ -73,6 +75,7 @@ final class CommandProcess implements Closeable {
     private final CountDownLatch inputEnd = new CountDownLatch(1);
     private final FutureTask<@Nullable Void> outcome;
     private volatile boolean awaitsSession;
+    private volatile boolean isKilled;
     private long polledOutputBytes;
 
     CommandProcess(
@@ -178,9 +181,18 @@ final class CommandProcess implements Closeable {
         waitForSuccess();
     }
 
-    /** Returns the exit status and the resource usage, once the command has exited. */
     Optional<ProcessExit> findExit() {
         return process.findExit();
+    }
+
+    /** Returns what the command has used. Its CPU time is known only after its exit. */
+    CommandUsage.Builder describeUsage() {
+        return CommandUsage.newBuilder()
+                .setProcessCount(1)
+                .setCpuSeconds(
+                        process.findExit().map(exit -> exit.cpuTime().toNanos() / 1e9).orElse(0.0))
+                .setPeakMemoryBytes((double) memory.getPeakBytes())
+                .setMemoryKillCount(memory.isKilledForMemory() ? 1 : 0);
     }
 
     /** Kills the command and its descendants if they still run. */
@@ -216,8 +228,13 @@ final class CommandProcess implements Closeable {
             checkCancellation();
             checkTimeout();
             pollOutput();
+            memory.sampleIfDue(process.listSessionIds().getFirst());
         }
-        String failure = describeExitStatus();
+        ProcessExit exit = process.findExit().orElseThrow();
+        if (!isKilled) {
+            memory.recordExit(exit);
+        }
+        String failure = describeExitStatus(exit);
         if (failure == null && !waitForEndOfOutput()) {
             failure =
                     "exited, but a background process kept its stdout open for %d s without output; redirect that process's stdout, or wait for it"
@@ -252,10 +269,14 @@ final class CommandProcess implements Closeable {
         }
     }
 
-    private @Nullable String describeExitStatus() {
-        ProcessExit exit = process.findExit().orElseThrow();
+    private @Nullable String describeExitStatus(ProcessExit exit) {
         String signal = exit.getSignal() == 0 ? "" : " (signal " + exit.getSignal() + ")";
-        return exit.status() == 0 ? null : "exited with status " + exit.status() + signal;
+        String cause =
+                memory.isKilledForMemory()
+                        ? ", probably for lack of memory, after a peak of %d MiB"
+                                .formatted(Math.ceilDiv(memory.getPeakBytes(), 1 << 20))
+                        : "";
+        return exit.status() == 0 ? null : "exited with status " + exit.status() + signal + cause;
     }
 
     /** Returns false if the output neither ends nor grows for {@code idleOutputTimeout}. */
@@ -396,6 +417,7 @@ final class CommandProcess implements Closeable {
     }
 
     private synchronized void killProcesses() {
+        isKilled = true;
         boolean isIncomplete =
                 process.findExit().isEmpty()
                         || !outputCopier.hasEnded()

@@ -5,6 +5,7 @@ import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.format.partition.Compression;
 import io.spotline.format.source.SourceEnvironment;
 import io.spotline.protocol.DependencyRecords;
+import io.spotline.protocol.message.CommandUsage;
 import io.spotline.protocol.message.DependencyRecord;
 import io.spotline.protocol.message.DependencyRecordId;
 import java.io.IOException;
@@ -94,6 +95,9 @@ public interface TaskEnvironment extends SourceEnvironment {
 
     /** Called for records that the task consumes or emits, which shows that it does not hang. */
     default void recordActivity() {}
+
+    /** Called after each process of a command, on any thread. */
+    default void recordCommandUsage(CommandUsage usage) {}
 
     /** Returns a stream whose lines go to the job's log, as those of the program {@code source}. */
     default OutputStream openLog(String source) {

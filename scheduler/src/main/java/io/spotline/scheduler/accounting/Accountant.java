@@ -232,8 +232,11 @@ public final class Accountant {
         for (StageRun stage : job.stages.getPlanStages()) {
             if (stage.counters.rebuiltCount + stage.counters.restoredCount > 0
                     || stage.counters.storeWaitFraction > 0
-                    || stage.copies.stripeCount > 0) {
-                summary.addStagesBuilder()
+                    || stage.copies.stripeCount > 0
+                    || !stage.counters.commands.listUsages().isEmpty()) {
+                stage.counters
+                        .describeCommands(summary.addStagesBuilder())
+                        .setCommandMemoryBytes((double) stage.counters.raisedMemoryBytes)
                         .setStageIndex(stage.index)
                         .setStoreWaitShare(stage.counters.storeWaitFraction)
                         .setStripeCount(stage.copies.stripeCount)

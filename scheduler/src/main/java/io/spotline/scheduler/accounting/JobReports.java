@@ -87,7 +87,8 @@ public final class JobReports {
                     case NONE, PENDING, SAVED -> stage.checkpoint.state;
                 };
         StageReport.Builder report =
-                StageReport.newBuilder()
+                stage.counters
+                        .describeCommands(StageReport.newBuilder())
                         .setStageIndex(stage.index)
                         .setName(stage.plan.getName())
                         .setUnused(stage.isUnused())
@@ -109,7 +110,7 @@ public final class JobReports {
                         .setRebuiltTaskCount(stage.counters.rebuiltCount)
                         .setRestoredTaskCount(stage.counters.restoredCount)
                         .setStoreWaitShare(stage.counters.storeWaitFraction)
-                        .setHasDifferingResults(stage.counters.hasDifferingResults)
+                        .setCommandMemoryBytes((double) stage.demand.memoryBytes())
                         .setRawBytes((double) stage.results.rawBytes)
                         .setStoredBytes((double) stage.results.storedBytes)
                         .setSpilledBytes((double) stage.results.spilledBytes)

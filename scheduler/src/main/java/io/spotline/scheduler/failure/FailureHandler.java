@@ -77,6 +77,14 @@ public final class FailureHandler {
         if (kind == FailureKind.FAILURE_KIND_CANCELLED) {
             return;
         }
+        if (MemoryKills.isMemoryKill(result)
+                && MemoryKills.raiseReservation(attempt, result, fleet)) {
+            outbox.logMessage(
+                    job.id,
+                    "the tasks of %s now reserve %s; state that with withMemoryBytes"
+                            .formatted(task.stage, task.stage.demand));
+            return;
+        }
         job.progressClock.recordFailure(task + " failed: " + failure.getMessage());
         TaskFailures failures = getFailures(task);
         failures.countsByWorker.merge(worker, 1, Integer::sum);

@@ -71,6 +71,7 @@ public final class Attempts {
                         .setLayout(stage.layout)
                         .setIsolated(attempt.isIsolated)
                         .setIsRebuild(task.partition.hasResult)
+                        .setCommandMemoryBytes(stage.counters.raisedMemoryBytes)
                         .setJobPriority(stage.job.getPriority())
                         .setPriority(
                                 (stage.isCompleted() ? REBUILD_PRIORITY : 0)
@@ -362,7 +363,7 @@ public final class Attempts {
         if (attempt.isBlocked != isBlocked) {
             attempt.isBlocked = isBlocked;
             attempt.progressMicros = outbox.getNowMicros();
-            Resources demand = attempt.task.stage.demand;
+            Resources demand = attempt.demand;
             attempt.task.stage.job.load += isBlocked ? -demand.coreCount() : demand.coreCount();
             fleet.addLoad(attempt.worker, demand, isBlocked ? -1 : 1);
             ledger.updatePhase(attempt);

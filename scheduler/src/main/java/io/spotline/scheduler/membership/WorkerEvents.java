@@ -282,6 +282,7 @@ public final class WorkerEvents {
         }
         StageRun stage = partition.stage;
         addTaskTimes(stage.job.counters, result);
+        result.getCommandsList().forEach(stage.counters.commands::addUsage);
         verifier.observeResult(stage, result.getPartition());
         Attempt attempt = worker.attemptsById.get(result.getAttemptId());
         if (attempt != null && attempt.isRepetition) {
@@ -344,6 +345,7 @@ public final class WorkerEvents {
         }
         attempts.removeAttempt(attempt);
         attempt.task.stage.addRecomputedMicros(result.getComputeMicros());
+        result.getCommandsList().forEach(attempt.task.stage.counters.commands::addUsage);
         if (attempt.isRepetition) {
             return;
         }

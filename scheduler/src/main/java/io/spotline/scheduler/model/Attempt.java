@@ -9,6 +9,9 @@ public final class Attempt {
     public final Task task;
     public final WorkerState worker;
 
+    /** The demand of the stage at the lease. */
+    public final Resources demand;
+
     /** When the attempt was leased, was unblocked, or took a slot, whichever is latest. */
     public long progressMicros;
 
@@ -77,6 +80,7 @@ public final class Attempt {
         this.id = id;
         this.task = task;
         this.worker = worker;
+        demand = task.stage.demand;
         progressMicros = nowMicros;
         range = gap.range();
         isIsolated = task.needsIsolation();

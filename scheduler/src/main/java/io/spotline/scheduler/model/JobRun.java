@@ -324,8 +324,23 @@ public final class JobRun {
         for (StageReport report : record.getStagesList()) {
             StageRun stage = stages.get(report.getStageIndex());
             stage.counters.inheritReport(report);
+            raiseCommandMemory(stage, (long) report.getCommandMemoryBytes());
             stage.copies.setStripeCount(report.getStripeCount());
         }
+    }
+
+    /** Applies to the later attempts of {@code stage}, and of that stage in every other branch. */
+    public void raiseCommandMemory(StageRun stage, long memoryBytes) {
+        if (memoryBytes <= stage.demand.memoryBytes()) {
+            return;
+        }
+        stage.counters.raiseMemory(memoryBytes);
+        stages.stream()
+                .filter(other -> other.planIndex == stage.planIndex)
+                .forEach(StageRun::updateDemand);
+        stages.listActiveStages().stream()
+                .filter(other -> other.planIndex == stage.planIndex && !other.plan.getIsTemplate())
+                .forEach(heavyStages::add);
     }
 
     public void startBilling(FleetMeter fleetMeter) {

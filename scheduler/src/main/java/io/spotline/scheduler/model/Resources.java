@@ -8,6 +8,10 @@ public record Resources(int coreCount, long memoryBytes) {
         return new Resources(Math.max(1, message.getCoreCount()), message.getMemoryBytes());
     }
 
+    Resources withMinMemory(long minBytes) {
+        return new Resources(coreCount, Math.max(memoryBytes, minBytes));
+    }
+
     /** Returns whether a command states several cores, or its memory. */
     public boolean isHeavy() {
         return coreCount > 1 || memoryBytes > 0;

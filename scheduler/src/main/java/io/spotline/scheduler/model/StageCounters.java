@@ -1,5 +1,6 @@
 package io.spotline.scheduler.model;
 
+import io.spotline.protocol.CommandUsages;
 import io.spotline.protocol.message.StageReport;
 
 /** The figures of one stage that only {@code accounting} records replicate. */
@@ -12,6 +13,21 @@ public final class StageCounters {
 
     /** See {@code StageReport.has_differing_results}. */
     public boolean hasDifferingResults;
+
+    public final CommandUsages commands = new CommandUsages();
+
+    /** The reservation after a command was killed for memory; 0 before that. */
+    public long raisedMemoryBytes;
+
+    void raiseMemory(long memoryBytes) {
+        raisedMemoryBytes = Math.max(raisedMemoryBytes, memoryBytes);
+    }
+
+    /** Adds what {@link #inheritReport} reads about commands. */
+    public StageReport.Builder describeCommands(StageReport.Builder report) {
+        return report.setHasDifferingResults(hasDifferingResults)
+                .addAllCommands(commands.listUsages());
+    }
 
     public void recordDifferingResult() {
         hasDifferingResults = true;
@@ -35,6 +51,7 @@ public final class StageCounters {
         storeWaitFraction = report.getStoreWaitShare();
         rebuiltCount = report.getRebuiltTaskCount();
         hasDifferingResults = report.getHasDifferingResults();
+        commands.replaceUsages(report.getCommandsList());
         restoredCount = report.getRestoredTaskCount();
     }
 }

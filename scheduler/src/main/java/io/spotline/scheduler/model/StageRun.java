@@ -36,8 +36,8 @@ public final class StageRun {
     /** See {@link JobRun#STAGE_ORDER}. */
     final long sortKey;
 
-    /** What each attempt occupies on its worker. */
-    public final Resources demand;
+    /** What each new attempt occupies on its worker. Its memory can grow. */
+    public Resources demand;
 
     /** The size of the input that a source stage reads from the object store; 0 while unused. */
     public long sourceBytes;
@@ -110,7 +110,9 @@ public final class StageRun {
                 branch == null
                         ? (long) index << 32
                         : branch.scatter.templateStages.getFirst().sortKey + index;
-        demand = Resources.fromMessage(plan.getCommandResources());
+        demand =
+                Resources.fromMessage(plan.getCommandResources())
+                        .withMinMemory(counters.raisedMemoryBytes);
         sourceBytes = isUnused() ? 0 : sumSourceBytes();
     }
 
@@ -318,6 +320,10 @@ public final class StageRun {
         addRecomputedMicros(attemptMicros);
         job.counters.setVerificationSeconds(
                 job.counters.getVerificationSeconds() + demand.coreCount() * attemptMicros / 1e6);
+    }
+
+    void updateDemand() {
+        demand = demand.withMinMemory(counters.raisedMemoryBytes);
     }
 
     public boolean hasCommand() {

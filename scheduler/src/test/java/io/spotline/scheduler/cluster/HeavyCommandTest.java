@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.AttemptSplit;
 import io.spotline.protocol.message.CommandResources;
+import io.spotline.protocol.message.CommandUsage;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.SplitRequest;
+import io.spotline.protocol.message.StageReport;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +35,55 @@ class HeavyCommandTest {
         assertThat(cluster.leases)
                 .extracting(Lease::workerId)
                 .containsExactlyInAnyOrder(1L, 2L, 2L);
+    }
+
+    @Test
+    void retriesAKilledCommandWithTwiceItsPeakAlsoUnderTheNextLeader() {
+        addWorker(1, 8, 32);
+        submitHeavyJob(ScriptedCluster.JOB_ID, 8, 1, 0);
+        assertThat(cluster.leases).hasSize(8);
+
+        List.copyOf(cluster.leases).forEach(lease -> killForMemory(lease, 6));
+
+        assertThat(cluster.leases)
+                .extracting(lease -> lease.task().getCommandMemoryBytes() >> 30)
+                .containsExactly(12L, 12L, 12L);
+        cluster.advanceTime(2 * SECOND_MICROS);
+        cluster.replaceLeader();
+        addWorker(2, 8, 12);
+        cluster.advanceTime(10 * SECOND_MICROS);
+        assertThat(cluster.leases).hasSize(2);
+        StageReport stage = cluster.createReport().getStages(0);
+        assertThat(stage.getCommandMemoryBytes()).isEqualTo((double) (12L << 30));
+        assertThat(stage.getCommands(0).getMemoryKillCount()).isEqualTo(8);
+    }
+
+    @Test
+    void failsTheJobOnceAKilledCommandHadAWholeWorker() {
+        addWorker(1, 8, 32);
+        submitHeavyJob(ScriptedCluster.JOB_ID, 1, 1, 0);
+
+        List<Long> reservations = new ArrayList<>();
+        for (int step = 0; step < 100 && cluster.findFailure().isEmpty(); step++) {
+            for (Lease lease : List.copyOf(cluster.leases)) {
+                reservations.add(lease.task().getCommandMemoryBytes() >> 30);
+                killForMemory(lease, 1);
+            }
+            cluster.advanceTime(SECOND_MICROS);
+        }
+
+        assertThat(reservations).containsExactly(0L, 2L, 8L, 16L, 32L, 32L, 32L);
+        assertThat(cluster.findFailure().orElseThrow().getMessage()).contains("killed");
+    }
+
+    private void killForMemory(Lease lease, long peakGibibytes) {
+        cluster.failTask(
+                lease,
+                ScriptedCluster.createFailure(FailureKind.FAILURE_KIND_TASK, "killed")
+                        .addCommands(
+                                CommandUsage.newBuilder()
+                                        .setPeakMemoryBytes((double) (peakGibibytes << 30))
+                                        .setMemoryKillCount(1)));
     }
 
     @Test

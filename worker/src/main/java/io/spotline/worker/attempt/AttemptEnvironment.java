@@ -9,6 +9,8 @@ import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.partition.Compression;
 import io.spotline.format.source.AccessPointStore;
 import io.spotline.format.source.InputAnnotations;
+import io.spotline.protocol.CommandUsages;
+import io.spotline.protocol.message.CommandUsage;
 import io.spotline.protocol.message.DependencyRecord;
 import io.spotline.protocol.message.DependencyRecordId;
 import io.spotline.protocol.message.FailureKind;
@@ -46,6 +48,7 @@ final class AttemptEnvironment implements TaskEnvironment {
     private final @Nullable RangeEnvironment range;
     private final @Nullable AttemptLog log;
     private final AtomicBoolean isActive = new AtomicBoolean();
+    private final CommandUsages commandUsages = new CommandUsages();
     private volatile @Nullable Path scratchDirectory;
 
     AttemptEnvironment(
@@ -164,6 +167,15 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public List<SideFileCopy> getSideFiles(int stageIndex) throws IOException {
         return sideFiles.waitForFiles(stageIndex, this);
+    }
+
+    @Override
+    public void recordCommandUsage(CommandUsage usage) {
+        commandUsages.addUsage(usage);
+    }
+
+    List<CommandUsage> listCommandUsages() {
+        return commandUsages.listUsages();
     }
 
     @Override

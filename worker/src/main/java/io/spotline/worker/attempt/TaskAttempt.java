@@ -7,6 +7,8 @@ import io.spotline.plan.Positions;
 import io.spotline.plan.SideFileStages;
 import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.message.AttemptPieces;
+import io.spotline.protocol.message.CommandResources;
+import io.spotline.protocol.message.CommandUsage;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
@@ -314,12 +316,23 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                     services.slots()
                             .submitTask(
                                     spec,
-                                    stage.getCommandResources(),
+                                    getCommandResources(),
                                     job.getThreads(),
                                     () ->
                                             StandardStreams.runWithLog(
                                                     log, () -> computeInSlot(code, environment)));
         }
+    }
+
+    private CommandResources getCommandResources() {
+        CommandResources stated = stage.getCommandResources();
+        return stated.toBuilder()
+                .setMemoryBytes(Math.max(stated.getMemoryBytes(), spec.getCommandMemoryBytes()))
+                .build();
+    }
+
+    private List<CommandUsage> listCommandUsages() {
+        return computeEnvironment == null ? List.of() : computeEnvironment.listCommandUsages();
     }
 
     private void reportSlowFetch() {
@@ -538,6 +551,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                                         .setRunningMicros(
                                                 threadTime.runningMicros() - source.getWaitMicros())
                                         .setUserCpuMicros(threadTime.userCpuMicros())
+                                        .addAllCommands(listCommandUsages())
                                         .addAllOperatorDigests(result.getOperatorDigestsList())
                                         .setPartition(info)));
     }
@@ -648,6 +662,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                                         .setKind(kind)
                                         .setOutOfMemory(TaskFailures.isOutOfMemory(failure))
                                         .setIsExternal(TaskFailures.isExternal(failure))
+                                        .addAllCommands(listCommandUsages())
                                         .setExceedsDiskBudget(
                                                 failure.getCause() instanceof DiskBudgetException)
                                         .setRequiredDiskBytes(
