@@ -46,7 +46,10 @@ enum RestartReason {
                             // These call such methods.
                             || job.code().refersTo("", "nextGaussian|nextExponential")
                             || job.code().refersTo("java/awt/", ".*")),
-SIDE_FILES(4, "the partitions of side files hold only their digest", job -> job.code().refersTo("io/spotline/api/Command", "withSideFiles|<init>"));
+    SIDE_FILES(
+            4,
+            "the partitions of side files hold only their digest",
+            job -> job.code().refersTo("io/spotline/api/Command", "withSideFiles|<init>"));
 
     /** The protocol version of the last release with the earlier records. */
     private final int lastProtocolVersion;
