@@ -76,6 +76,12 @@ public interface Pipeline {
     <T> Dataset<T> read(String glob, InputFormat<T> format);
 
     /**
+     * Reads each file of {@code glob} in step with the file that has the same index, in name order,
+     * among those of {@code mateGlob}. Large files are split at the same records.
+     */
+    <T> Dataset<T> readPairs(String glob, String mateGlob, PairFormat<T> format);
+
+    /**
      * Reads files and transforms their records with a function that depends on the file.
      *
      * @param createFunction receives the file's name without its directory

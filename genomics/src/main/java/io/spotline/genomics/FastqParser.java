@@ -66,6 +66,11 @@ final class FastqParser {
         }
     }
 
+    /** Skips blank lines and parses a record. Returns null at the end of the split. */
+    @Nullable FastqRecord parseNextRecord() throws IOException {
+        return lines.readNonBlankLine() ? parseRecord() : null;
+    }
+
     /** Parses the record whose title is the current line. */
     FastqRecord parseRecord() throws IOException {
         recordNumber++;

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.execution.local.LocalRunner;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.system.jobs.LargeGzipJob;
+import io.spotline.system.jobs.PairedBranchesJob;
 import io.spotline.testbed.store.FaultRule;
 import io.spotline.testsupport.Conditions;
 import java.io.ByteArrayOutputStream;
@@ -18,12 +20,16 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** One gzip member of three ranges in the store. */
+/** Each large file is one gzip member of at least two ranges. */
 class LargeGzipIT extends WorkerFaultFixture {
     private static final String BUCKET_URI = "s3://" + LocalCluster.BUCKET_NAME + "/";
     private static final String INPUT_URI = BUCKET_URI + "input/lines.gz";
@@ -35,6 +41,19 @@ class LargeGzipIT extends WorkerFaultFixture {
     @BeforeAll
     static void generateInput() throws IOException {
         Random random = new Random(1);
+        input =
+                compressRecords(
+                        LINE_COUNT, index -> index + "\t" + generateText(random, 13_600) + "\n");
+    }
+
+    private static String generateText(Random random, int length) {
+        byte[] bytes = new byte[length / 4 * 3];
+        random.nextBytes(bytes);
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+
+    private static byte[] compressRecords(int recordCount, IntFunction<String> createRecord)
+            throws IOException {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         try (GZIPOutputStream output =
                 new GZIPOutputStream(file) {
@@ -42,14 +61,30 @@ class LargeGzipIT extends WorkerFaultFixture {
                         def.setStrategy(Deflater.HUFFMAN_ONLY);
                     }
                 }) {
-            byte[] payload = new byte[10_200];
-            for (int index = 0; index < LINE_COUNT; index++) {
-                random.nextBytes(payload);
-                String line = index + "\t" + Base64.getEncoder().encodeToString(payload) + "\n";
-                output.write(line.getBytes(UTF_8));
+            for (int index = 0; index < recordCount; index++) {
+                output.write(createRecord.apply(index).getBytes(UTF_8));
             }
         }
-        input = file.toByteArray();
+        return file.toByteArray();
+    }
+
+    /**
+     * The reads of the second file get longer, so its ranges are not proportional to the first's.
+     */
+    private static Map<String, byte[]> generatePairedFiles() throws IOException {
+        Random random = new Random(2);
+        BiFunction<Integer, Integer, String> createRead =
+                (index, length) ->
+                        "@r%d\n%s\n+\n%s\n"
+                                .formatted(index, "A".repeat(length), generateText(random, length));
+        return Map.of(
+                "large_1.fq.gz",
+                        compressRecords(LINE_COUNT, index -> createRead.apply(index, 8000)),
+                "large_2.fq.gz",
+                        compressRecords(
+                                LINE_COUNT, index -> createRead.apply(index, 4 * (index / 2))),
+                "small_1.fq.gz", compressRecords(1, index -> createRead.apply(index, 4)),
+                "small_2.fq.gz", compressRecords(1, index -> createRead.apply(index, 4)));
     }
 
     private String submitJob(byte[] content) throws Exception {
@@ -100,6 +135,38 @@ class LargeGzipIT extends WorkerFaultFixture {
         cluster.startWorkers();
 
         awaitNumbers(jobId, LINE_COUNT);
+    }
+
+    @Test
+    void branchesReadPairsInStepOnAClusterAndInOneProcess() throws Exception {
+        startCluster();
+        long byteCount = 0;
+        for (Map.Entry<String, byte[]> file : generatePairedFiles().entrySet()) {
+            cluster.store.putBytes(BUCKET_URI + file.getKey(), file.getValue());
+            Files.write(directory.resolve(file.getKey()), file.getValue());
+            byteCount += file.getValue().length;
+        }
+        String expected =
+                IntStream.range(0, LINE_COUNT)
+                        .mapToObj(index -> "large " + index + "\n")
+                        .collect(Collectors.joining("", "", "small 0\n"));
+
+        String jobId =
+                cluster.submitJob(
+                        PairedBranchesJob.class,
+                        Map.of("input", BUCKET_URI),
+                        TestCluster.OUTPUT_URI);
+        LocalRunner.runJob(
+                new PairedBranchesJob(),
+                Map.of("input", directory + "/"),
+                directory.resolve("output"));
+
+        JobReport report = cluster.awaitState(jobId, JobStates.COMPLETED);
+        assertThat(report.getStages(0).getTaskCount()).isGreaterThan(2);
+        assertThat(report.getReadSourceBytes()).isBetween(1.0 * byteCount, 1.2 * byteCount);
+        assertThat(cluster.readOutput()).isEqualTo(expected);
+        assertThat(TestFiles.concatenateParts(directory.resolve("output/pairs")))
+                .isEqualTo(expected);
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.spotline.plan.GraphSources;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.ObjectStores;
@@ -22,6 +23,7 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 
 /** A planned job with its jar. Submitting it twice yields the same job. */
 public record JobSubmission(Path jar, SubmitRequest request) {
@@ -69,16 +71,7 @@ public record JobSubmission(Path jar, SubmitRequest request) {
         } finally {
             System.setOut(standardOutput);
         }
-        GraphSources.updateSources(
-                graph,
-                source ->
-                        source.getGlob().isEmpty()
-                                ? source
-                                : source.toBuilder()
-                                        .setGlob(
-                                                StorageUris.resolveGlob(
-                                                        source.getGlob(), workingDirectory))
-                                        .build());
+        GraphSources.updateSources(graph, source -> resolveGlobs(source, workingDirectory));
         return new JobSubmission(
                 jar,
                 SubmitRequest.newBuilder()
@@ -92,6 +85,15 @@ public record JobSubmission(Path jar, SubmitRequest request) {
                         .setOptions(options)
                         .setRelease(Releases.CURRENT)
                         .build());
+    }
+
+    private static Source resolveGlobs(Source source, Path workingDirectory) {
+        UnaryOperator<String> resolveGlob =
+                glob -> glob.isEmpty() ? glob : StorageUris.resolveGlob(glob, workingDirectory);
+        return source.toBuilder()
+                .setGlob(resolveGlob.apply(source.getGlob()))
+                .setMateGlob(resolveGlob.apply(source.getMateGlob()))
+                .build();
     }
 
     public JobSubmission withName(String name) {

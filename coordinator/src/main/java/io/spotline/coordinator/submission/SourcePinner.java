@@ -2,6 +2,7 @@ package io.spotline.coordinator.submission;
 
 import io.spotline.format.source.CommittedInputs;
 import io.spotline.format.source.InputSplits;
+import io.spotline.format.source.MateFiles;
 import io.spotline.format.source.SideFilePlanner;
 import io.spotline.format.source.SplitPlanner;
 import io.spotline.plan.ConditionalStages;
@@ -30,6 +31,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Lists the files of one submission's sources, and divides them into tasks. */
 final class SourcePinner {
@@ -46,6 +48,12 @@ final class SourcePinner {
     private record Listing(String glob, String directoryName) {
         Listing(Source source) {
             this(source.getGlob(), source.getSideFiles().getDirectoryName());
+        }
+
+        static Stream<Listing> streamListings(Source source) {
+            return source.getMateGlob().isEmpty()
+                    ? Stream.of(new Listing(source))
+                    : Stream.of(new Listing(source), new Listing(source.getMateGlob(), ""));
         }
     }
 
@@ -81,9 +89,12 @@ final class SourcePinner {
         // Sources with the same glob must see the same versions of the same objects.
         Map<Listing, Long> sourceCountsByListing =
                 sources.stream()
+                        .flatMap(Listing::streamListings)
                         .collect(
                                 Collectors.groupingBy(
-                                        Listing::new, LinkedHashMap::new, Collectors.counting()));
+                                        listing -> listing,
+                                        LinkedHashMap::new,
+                                        Collectors.counting()));
         Map<Listing, List<InputSplit>> objectsByListing =
                 computeValues(
                         sourceCountsByListing.keySet(),
@@ -116,9 +127,7 @@ final class SourcePinner {
                                             .addAllTasks(
                                                     SplitPlanner.planTasks(
                                                             source,
-                                                            Objects.requireNonNull(
-                                                                    objectsByListing.get(
-                                                                            new Listing(source))),
+                                                            selectObjects(source, objectsByListing),
                                                             this::readPrefix))
                                             .build();
                             addPlanBytes(
@@ -132,6 +141,22 @@ final class SourcePinner {
         try {
             plainDirectories.checkReusedDirectories(store);
             SideFilePlanner.checkPaths(graph.build());
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID_REQUEST.createException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static List<InputSplit> selectObjects(
+            Source source, Map<Listing, List<InputSplit>> objectsByListing)
+            throws RequestRefusedException {
+        List<List<InputSplit>> objects =
+                Listing.streamListings(source)
+                        .map(listing -> Objects.requireNonNull(objectsByListing.get(listing)))
+                        .toList();
+        try {
+            return objects.size() == 1
+                    ? objects.getFirst()
+                    : MateFiles.assignMates(source, objects.getFirst(), objects.getLast());
         } catch (IllegalArgumentException e) {
             throw ErrorCode.INVALID_REQUEST.createException(String.valueOf(e.getMessage()));
         }

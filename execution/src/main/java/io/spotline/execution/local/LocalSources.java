@@ -1,6 +1,7 @@
 package io.spotline.execution.local;
 
 import io.spotline.format.source.CommittedInputs;
+import io.spotline.format.source.MateFiles;
 import io.spotline.format.source.SideFilePlanner;
 import io.spotline.format.source.SplitPlanner;
 import io.spotline.plan.GraphSources;
@@ -16,7 +17,6 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,24 +49,31 @@ final class LocalSources {
     }
 
     private Source planSource(Source source) throws IOException {
-        List<InputSplit> objects = new ArrayList<>();
-        if (!source.getGlob().isEmpty()) {
-            String glob = StorageUris.resolveGlob(source.getGlob(), Path.of(""));
-            String directoryName = source.getSideFiles().getDirectoryName();
-            LocalInputs localInputs = new LocalInputs(store);
-            objects.addAll(
-                    directoryName.isEmpty()
-                            ? CommittedInputs.expandGlob(
-                                    store, glob, localInputs, new PlainDirectories())
-                            : SideFilePlanner.listDirectory(
-                                    store, glob, directoryName, localInputs));
-            if (objects.isEmpty()) {
-                throw new FileNotFoundException("No file matches glob=" + glob);
-            }
+        List<InputSplit> objects =
+                source.getGlob().isEmpty()
+                        ? List.of()
+                        : listInputs(source.getGlob(), source.getSideFiles().getDirectoryName());
+        if (!source.getMateGlob().isEmpty()) {
+            objects = MateFiles.assignMates(source, objects, listInputs(source.getMateGlob(), ""));
         }
         return source.toBuilder()
                 .addAllTasks(SplitPlanner.planTasks(source, objects, this::readPrefix))
                 .build();
+    }
+
+    private List<InputSplit> listInputs(String relativeGlob, String directoryName)
+            throws IOException {
+        String glob = StorageUris.resolveGlob(relativeGlob, Path.of(""));
+        LocalInputs localInputs = new LocalInputs(store);
+        List<InputSplit> objects =
+                directoryName.isEmpty()
+                        ? CommittedInputs.expandGlob(
+                                store, glob, localInputs, new PlainDirectories())
+                        : SideFilePlanner.listDirectory(store, glob, directoryName, localInputs);
+        if (objects.isEmpty()) {
+            throw new FileNotFoundException("No file matches glob=" + glob);
+        }
+        return objects;
     }
 
     private byte[] readPrefix(InputSplit object, int byteCount) throws IOException {

@@ -223,6 +223,11 @@ public final class StageReaders {
             try {
                 InputVerifier.verifySplit(
                         split, task.getTask(), task.getEnvironment(), task::checkCancellation);
+                InputVerifier.verifySplit(
+                        split.getMate(),
+                        task.getTask(),
+                        task.getEnvironment(),
+                        task::checkCancellation);
                 SourceReader.readSplit(
                         split,
                         firstObject,

@@ -7,6 +7,7 @@ import io.spotline.api.Dataset;
 import io.spotline.api.FlatMapFunction;
 import io.spotline.api.HeaderFormat;
 import io.spotline.api.InputFormat;
+import io.spotline.api.PairFormat;
 import io.spotline.api.PinnedObject;
 import io.spotline.api.Pipeline;
 import io.spotline.api.TsvOptions;
@@ -14,6 +15,7 @@ import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.operator.StageReaders;
 import io.spotline.format.source.CsvFormat;
 import io.spotline.format.source.InputSplits;
+import io.spotline.format.source.PairInputFormat;
 import io.spotline.format.source.PinnedInputs;
 import io.spotline.format.source.SourceReader;
 import io.spotline.format.source.TextFormat;
@@ -138,6 +140,21 @@ final class GraphPipeline implements Pipeline {
     }
 
     @Override
+    public <T> Dataset<T> readPairs(String glob, String mateGlob, PairFormat<T> pairFormat) {
+        if (mateGlob.isBlank()) {
+            throw new IllegalArgumentException("mateGlob is empty");
+        }
+        InputFormat<T> format = new PairInputFormat<>(pairFormat);
+        Operation read =
+                new Operation.Read(
+                        describeSource(glob, format).setMateGlob(mateGlob).build(),
+                        StageReaders.createFileReader(format));
+        return graph.addDataset(
+                        "readPairs", read, format.getRecordType(), List.of(), glob, mateGlob)
+                .addFunctions(pairFormat);
+    }
+
+    @Override
     public InputFormat<String> createTextFormat() {
         return new TextFormat();
     }
@@ -244,24 +261,25 @@ final class GraphPipeline implements Pipeline {
 
     private <R> GraphDataset<R> addFileSource(
             String glob, InputFormat<?> format, Class<R> resultType, StageReader<R> reader) {
-        if (glob.isBlank()) {
-            throw new IllegalArgumentException("glob is empty");
-        }
         graph.hasHeaderDefinitions |= !StageReaders.isBuiltIn(format);
-        boolean isSplittable = format.isSplittable();
-        Source source =
-                Source.newBuilder()
-                        .setGlob(glob)
-                        .setSplittable(isSplittable)
-                        .setHasRecordScanner(
-                                format.createRecordScanner(graph.allowsBadRecords()).isPresent())
-                        .build();
+        Source source = describeSource(glob, format).build();
         return graph.addDataset(
                 "read",
                 new Operation.Read(source, reader),
                 resultType,
                 List.of(),
                 glob,
-                isSplittable);
+                source.getSplittable());
+    }
+
+    private Source.Builder describeSource(String glob, InputFormat<?> format) {
+        if (glob.isBlank()) {
+            throw new IllegalArgumentException("glob is empty");
+        }
+        return Source.newBuilder()
+                .setGlob(glob)
+                .setSplittable(format.isSplittable())
+                .setHasRecordScanner(
+                        format.createRecordScanner(graph.allowsBadRecords()).isPresent());
     }
 }

@@ -12,6 +12,7 @@ import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Finds and opens the content of the splits that start at access points. */
 public final class SequentialSplits {
@@ -27,8 +28,9 @@ public final class SequentialSplits {
     }
 
     /**
-     * Returns the splits of a task as {@link SourceReader} reads them. A sequential split has its
-     * {@code content_range}, and is omitted if earlier splits have all records.
+     * Returns the splits of a task as {@link SourceReader} reads them, each with its mate. A
+     * sequential split has its {@code content_range}, and is omitted if earlier splits have all
+     * records.
      *
      * @param progressListener runs often during a scan, and can throw to cancel it
      * @throws MalformedRecordException if a scan finds corrupt compressed data
@@ -41,26 +43,37 @@ public final class SequentialSplits {
             Runnable progressListener)
             throws IOException {
         List<InputSplit> located = new ArrayList<>();
-        for (InputSplit split : splits) {
-            if (split.getRangeBytes() == 0) {
-                located.add(split);
-                continue;
+        for (int index = 0; index < splits.size(); ) {
+            boolean hasMate = index + 1 < splits.size() && splits.get(index + 1).getIsMate();
+            List<InputSplit> files = splits.subList(index, index + (hasMate ? 2 : 1));
+            index += files.size();
+            if (SourceSplits.isSequential(files)) {
+                files =
+                        addRanges(
+                                new AccessPointChain(
+                                        files,
+                                        format,
+                                        allowsBadRecords,
+                                        new TrackingOpener(environment::openSource),
+                                        environment.getAccessPoints(),
+                                        progressListener));
             }
-            AccessPointChain chain =
-                    new AccessPointChain(
-                            List.of(split),
-                            format,
-                            allowsBadRecords,
-                            new TrackingOpener(environment::openSource),
-                            environment.getAccessPoints(),
-                            progressListener);
-            AccessPoint start = chain.resolveAccessPoint(split.getStartOffset());
-            AccessPoint end = chain.resolveAccessPoint(split.getEndOffset());
-            if (start.getPositionsCount() > 0) {
-                located.add(addRange(split, 0, start, end));
+            if (files.size() > 1) {
+                located.add(files.getFirst().toBuilder().setMate(files.getLast()).build());
+            } else {
+                located.addAll(files);
             }
         }
         return located;
+    }
+
+    private static List<InputSplit> addRanges(AccessPointChain chain) throws IOException {
+        InputSplit split = chain.splits().getFirst();
+        AccessPoint start = chain.resolveAccessPoint(split.getStartOffset());
+        AccessPoint end = chain.resolveAccessPoint(split.getEndOffset());
+        return IntStream.range(0, start.getPositionsCount())
+                .mapToObj(index -> addRange(chain.splits().get(index), index, start, end))
+                .toList();
     }
 
     private static InputSplit addRange(

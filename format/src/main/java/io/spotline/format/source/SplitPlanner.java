@@ -45,7 +45,8 @@ public final class SplitPlanner {
      * Returns at least one task. Read in order, the tasks cover the objects in order.
      *
      * @param objects the pinned objects in name order; their offsets are ignored. Empty for a range
-     *     source, whose tasks have no splits.
+     *     source, whose tasks have no splits. For pairs, the result of {@link
+     *     MateFiles#assignMates}.
      */
     public static List<SourceTask> planTasks(
             Source source, List<InputSplit> objects, PrefixReader prefixReader) throws IOException {
@@ -69,7 +70,7 @@ public final class SplitPlanner {
             taskCount /= 2;
             // Sequential splits share no task, which can give more tasks than intended.
         } while (tasks.size() > PartitionCounts.MAX_TASK_COUNT);
-        if (objects.size() > 1) {
+        if (objects.size() > 1 && source.getMateGlob().isEmpty()) {
             SourceTask.Builder firstTask = tasks.getFirst().toBuilder();
             findFirstObject(markedObjects).ifPresent(firstTask::setFirstObject);
             tasks.set(0, firstTask.build());
@@ -77,7 +78,7 @@ public final class SplitPlanner {
         return tasks;
     }
 
-    private static List<InputSplit> markIndexFiles(List<InputSplit> objects) {
+    static List<InputSplit> markIndexFiles(List<InputSplit> objects) {
         Set<String> uris =
                 objects.stream().map(InputSplits::getLogicalUri).collect(Collectors.toSet());
         return objects.stream()
@@ -111,7 +112,8 @@ public final class SplitPlanner {
 
     private static long estimateBytes(InputSplit object) {
         boolean isCompressed = Compression.hasCompressedSuffix(object.getUri());
-        return object.getObjectLength() * (isCompressed ? ESTIMATED_COMPRESSION_RATIO : 1);
+        return object.getObjectLength() * (isCompressed ? ESTIMATED_COMPRESSION_RATIO : 1)
+                + (object.hasMate() ? estimateBytes(object.getMate()) : 0);
     }
 
     private static List<SizedSplit> splitObjects(
@@ -140,9 +142,7 @@ public final class SplitPlanner {
                 || !(source.getSplittable() || (source.getHasRecordScanner() && rangeCount > 1))) {
             return divideObject(whole, 1, 1);
         }
-        Compression compression =
-                Compression.identifyCompression(
-                        readPrefix(whole, Compression.SIGNATURE_BYTES, prefixReader));
+        Compression compression = identifyCompression(whole, prefixReader);
         if (source.getSplittable()
                 && (compression == Compression.NONE || compression == Compression.BGZF)) {
             return divideObject(
@@ -153,11 +153,19 @@ public final class SplitPlanner {
         if (rangeCount < 2 || !hasAccessPoints(whole, compression, prefixReader)) {
             return divideObject(whole, 1, 1);
         }
-        return divideObject(
+        InputSplit.Builder sequential =
                 whole.toBuilder()
                         .setRangeBytes(SEQUENTIAL_RANGE_BYTES)
-                        .setSequentialCodec(compression.getSequentialCodec())
-                        .build(),
+                        .setSequentialCodec(compression.getSequentialCodec());
+        if (whole.hasMate()) {
+            Compression mateCompression = identifyCompression(whole.getMate(), prefixReader);
+            if (!hasAccessPoints(whole.getMate(), mateCompression, prefixReader)) {
+                return divideObject(whole, 1, 1);
+            }
+            sequential.getMateBuilder().setSequentialCodec(mateCompression.getSequentialCodec());
+        }
+        return divideObject(
+                sequential.build(),
                 Math.min(
                         Math.min(splitCount, rangeCount),
                         (long) Math.sqrt((double) UNPACKED_RANGE_COUNT * rangeCount)),
@@ -180,6 +188,11 @@ public final class SplitPlanner {
         return splits;
     }
 
+    private static Compression identifyCompression(InputSplit object, PrefixReader prefixReader) {
+        return Compression.identifyCompression(
+                readPrefix(object, Compression.SIGNATURE_BYTES, prefixReader));
+    }
+
     private static boolean hasAccessPoints(
             InputSplit object, Compression compression, PrefixReader prefixReader) {
         return compression != Compression.ZSTD
@@ -189,6 +202,9 @@ public final class SplitPlanner {
     }
 
     private static byte[] readPrefix(InputSplit object, int byteCount, PrefixReader prefixReader) {
+        if (object.getObjectLength() == 0) {
+            return new byte[0];
+        }
         try {
             return prefixReader.readPrefix(
                     object, (int) Math.min(byteCount, object.getObjectLength()));
@@ -222,7 +238,7 @@ public final class SplitPlanner {
                 tasks.add(task.build());
                 task.clear();
             }
-            task.addSplits(split.split());
+            task.addAllSplits(MateFiles.listSplits(split.split()));
             task.setEstimatedBytes(task.getEstimatedBytes() + split.estimatedBytes());
             taskIntervalIndex = intervalIndex;
             precedingCost += cost;

@@ -13,11 +13,16 @@ import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
-/** A file in memory that is read in sequential splits, and in reads of random lengths. */
+/**
+ * A file in memory, and optionally its mate, that are read in sequential splits, and in reads of
+ * random lengths.
+ */
 final class SequentialFiles implements SourceEnvironment {
     static final String URI = "s3://bucket/input";
+    static final String MATE_URI = "s3://bucket/mate";
 
     private final byte[] bytes;
+    private final byte @Nullable [] mateBytes;
     private final Random random;
     private AccessPointStore accessPoints = new InMemoryAccessPoints();
 
@@ -25,13 +30,18 @@ final class SequentialFiles implements SourceEnvironment {
     @Nullable List<String> rejects;
 
     SequentialFiles(Random random, byte[] bytes) {
+        this(random, bytes, null);
+    }
+
+    SequentialFiles(Random random, byte[] bytes, byte @Nullable [] mateBytes) {
+        this.mateBytes = mateBytes;
         this.random = random;
         this.bytes = bytes;
     }
 
     /** Reads the whole file as one task does. */
     <T> List<T> readWholeFile(InputFormat<T> format) throws IOException {
-        return readTask(List.of(describeFile().build()), format);
+        return readTask(MateFiles.listSplits(describeFiles().build()), format);
     }
 
     <T> List<T> readRecords(InputFormat<T> format, int rangeBytes) throws IOException {
@@ -41,11 +51,11 @@ final class SequentialFiles implements SourceEnvironment {
     /** Returns tasks of one to three ranges. */
     List<List<InputSplit>> planTasks(int rangeBytes) {
         List<List<InputSplit>> tasks = new ArrayList<>();
-        InputSplit.Builder split = describeFile().setRangeBytes(rangeBytes);
+        InputSplit.Builder split = describeFiles().setRangeBytes(rangeBytes);
         for (long start = 0, end; start < bytes.length; start = end) {
             end = start + (long) rangeBytes * (1 + random.nextInt(3));
             end = end + rangeBytes > bytes.length ? bytes.length : end;
-            tasks.add(List.of(split.setStartOffset(start).setEndOffset(end).build()));
+            tasks.add(MateFiles.listSplits(split.setStartOffset(start).setEndOffset(end).build()));
         }
         return tasks;
     }
@@ -94,9 +104,14 @@ final class SequentialFiles implements SourceEnvironment {
         return records;
     }
 
-    private InputSplit.Builder describeFile() {
+    private InputSplit.Builder describeFiles() {
+        InputSplit.Builder file = describeFile(URI, bytes);
+        return mateBytes == null ? file : file.setMate(describeFile(MATE_URI, mateBytes));
+    }
+
+    private static InputSplit.Builder describeFile(String uri, byte[] bytes) {
         return InputSplit.newBuilder()
-                .setUri(URI)
+                .setUri(uri)
                 .setObjectLength(bytes.length)
                 .setEndOffset(bytes.length)
                 .setSequentialCodec(Compression.identifyCompression(bytes).getSequentialCodec());
@@ -105,7 +120,8 @@ final class SequentialFiles implements SourceEnvironment {
     @Override
     public InputStream openSource(InputSplit split, long offset) {
         int maxReadBytes = 1 << random.nextInt(18);
-        return new ByteArrayInputStream(bytes, (int) offset, bytes.length - (int) offset) {
+        byte[] file = split.getIsMate() ? mateBytes : bytes;
+        return new ByteArrayInputStream(file, (int) offset, file.length - (int) offset) {
             @Override
             public synchronized int read(byte[] target, int targetOffset, int length) {
                 return super.read(

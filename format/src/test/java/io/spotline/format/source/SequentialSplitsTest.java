@@ -33,8 +33,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The splits of a compressed file must give what one reader of the whole file gives. */
 class SequentialSplitsTest {
     private static final int RECORD_COUNT = 300;
-    private static final List<Compression> CODECS =
-            List.of(Compression.NONE, Compression.GZIP, Compression.BGZF, Compression.ZSTD);
 
     public record Row(int id, String first, String second) {}
 
@@ -198,7 +196,7 @@ class SequentialSplitsTest {
     @MethodSource("listSeeds")
     void failsOnATruncatedFile(int seed) throws IOException {
         random = new Random(seed);
-        Compression compression = CODECS.get(1 + seed % 3);
+        Compression compression = TestCompression.CODECS.get(1 + seed % 3);
         byte[] content = joinRecords(_ -> generateText("abc", 50) + "\n").getBytes(UTF_8);
         byte[] bytes = TestCompression.compressRandomly(compression, content, random);
         // The end of a BGZF file is a block of 28 bytes.
@@ -252,9 +250,7 @@ class SequentialSplitsTest {
     }
 
     private byte[] compressBytes(String text) throws IOException {
-        Compression compression =
-                random.nextBoolean() ? Compression.GZIP : CODECS.get(random.nextInt(4));
-        return TestCompression.compressRandomly(compression, text.getBytes(UTF_8), random);
+        return TestCompression.compressRandomly(text.getBytes(UTF_8), random);
     }
 
     private static String joinRecords(IntFunction<String> createRecord) {

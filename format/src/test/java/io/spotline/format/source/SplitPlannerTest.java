@@ -125,6 +125,55 @@ class SplitPlannerTest {
     }
 
     @Test
+    void splitsLargePairsAndPacksSmallOnes() throws IOException {
+        Source source =
+                SOURCE.toBuilder()
+                        .setSplittable(false)
+                        .setHasRecordScanner(true)
+                        .setMateGlob("*")
+                        .build();
+        List<InputSplit> objects =
+                MateFiles.assignMates(
+                        source,
+                        List.of(
+                                createObject("a1.gz", 48 << 20),
+                                createObject("b1.gz", 9),
+                                createObject("b1.gz.md5", 9),
+                                createObject("c1.gz", 9)),
+                        List.of(
+                                createObject("a2.gz", 96 << 20),
+                                createObject("b2.gz", 9),
+                                createObject("c2.gz", 0)));
+
+        assertThat(SplitPlanner.planTasks(source, objects, GZIP_READER))
+                .map(
+                        task ->
+                                task.getSplitsList().stream()
+                                        .map(
+                                                split ->
+                                                        split.getUri()
+                                                                + "@"
+                                                                + (split.getStartOffset() >> 20))
+                                        .toList())
+                .containsExactly(
+                        List.of("a1.gz@0", "a2.gz@0"),
+                        List.of("a1.gz@16", "a2.gz@32"),
+                        List.of("a1.gz@32", "a2.gz@64"),
+                        List.of("b1.gz@0", "b2.gz@0", "c1.gz@0", "c2.gz@0"));
+    }
+
+    @Test
+    void refusesAFileWithoutAMate() {
+        Source source = SOURCE.toBuilder().setMateGlob("*2").build();
+        List<InputSplit> one = List.of(createObject("a", 1));
+
+        assertThatThrownBy(() -> MateFiles.assignMates(source, one, List.of()))
+                .hasMessageStartingWith("glob=* matches 1 files, but mateGlob=*2 matches 0");
+        assertThatThrownBy(() -> MateFiles.assignMates(source, one, one))
+                .hasMessageEndingWith("both match a, which cannot be its own mate");
+    }
+
+    @Test
     void boundsTheTasksOfALargeGzipFile() throws IOException {
         List<InputSplit> objects = List.of(createObject("reads.gz", 50_000_000_000L));
 

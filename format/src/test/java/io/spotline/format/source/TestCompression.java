@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -16,7 +17,18 @@ final class TestCompression {
     static final byte[] BGZF_END_BLOCK =
             HexFormat.of().parseHex("1f8b08040000000000ff0600424302001b0003000000000000000000");
 
+    static final List<Compression> CODECS =
+            List.of(Compression.NONE, Compression.GZIP, Compression.BGZF, Compression.ZSTD);
+
     private TestCompression() {}
+
+    /** Chooses any codec, and gzip most often. */
+    static byte[] compressRandomly(byte[] bytes, Random random) throws IOException {
+        return compressRandomly(
+                random.nextBoolean() ? Compression.GZIP : CODECS.get(random.nextInt(4)),
+                bytes,
+                random);
+    }
 
     /** Chooses the members or frames, and their levels, strategies and flushes. */
     static byte[] compressRandomly(Compression compression, byte[] bytes, Random random)
