@@ -40,3 +40,29 @@ rebuild treat these tasks like those of a BGZF file. The stage's completion alre
 | ISA-L 2.30 | 776, 936, 1,049, 1,047 |
 
 The property tests found one bug: a decoder that resumed after a final block skipped to a byte boundary of an empty buffer.
+
+`variants` wrote 211 variants of nine samples. Each gave the same records or the same error in gzip ranges of 7 bytes as in one plain file.
+
+## Pairs
+
+The scan counts the records of the first file's range, and stops the second file after as many. Two independent chains would need no such step, but
+their ranges drift apart, and a task would read what another has scanned. A second thread scans the first 95% of the mate's expected range meanwhile.
+
+## Speculative scans
+
+The pass does not limit a night of a thousand files. But it made a cheap job on one file slower than in 0.4.0: 15.7 s against 12.3 s for 1 GB, since
+our inflater has two thirds of ISA-L's speed and each range waits for a lease and for the store. Even with ISA-L and no waits, one pass could
+gain only 1.5 times. So slots that would be idle scan ahead, as rapidgzip does, in two rounds through the leader:
+
+1. A task finds a block near its start, and inflates its range from two artificial windows. The two results tell which bytes of the last window are
+   copies, and of what. Given its first window, the task sends the last one on at once. This needs no second inner loop for 16-bit markers.
+2. It scans its range from that window and from a guessed record start. If the true access point equals that guess, it adds the counts, combines
+   the CRCs, and sends the next one on. Otherwise it scans again. So a wrong guess costs time only.
+
+| Option | Why not |
+| --- | --- |
+| Lease every range at once | Triples the scan's CPU time where other files could have filled the slots. |
+| Poll the store for the previous result | Thousands of waiting tasks would make 50 requests a second each. |
+| Guess for pairs too | The mate's range is known only from the exact count. |
+
+The first version read 1.24 times the file: the search for a block closed a request for the whole range after 512 KiB. With a bounded request it is 1.02.

@@ -1,6 +1,7 @@
 package io.spotline.plan;
 
 import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.SequentialCodec;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.TaskSpec;
@@ -22,6 +23,14 @@ public final class SourceSplits {
         }
         List<InputSplit> splits = source.getTasks(taskIndex).getSplitsList();
         return isSequential(splits) && splits.getFirst().getStartOffset() > 0;
+    }
+
+    /** Returns whether task {@code taskIndex} can scan while the task before it still does. */
+    public static boolean canScanAhead(Source source, int taskIndex) {
+        return continuesScan(source, taskIndex)
+                && source.getMateGlob().isEmpty()
+                && source.getTasks(taskIndex).getSplits(0).getSequentialCodec()
+                        == SequentialCodec.SEQUENTIAL_CODEC_GZIP;
     }
 
     /** Adds the splits of task {@code taskIndex}, and the objects whose headers it compares. */

@@ -125,6 +125,7 @@ class LargeGzipIT extends WorkerFaultFixture {
         String jobId = submitJob(input);
         cluster.storeFaults.awaitHeldRequest(Conditions.TIMEOUT);
 
+        waitUntil("an access point is saved", () -> !listAccessPoints().isEmpty());
         cluster.revokeLeader(TestCluster.listWorkerNames());
         cluster.storeFaults.clearRules();
         String uri = listAccessPoints().getFirst().uri();

@@ -11,6 +11,7 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.Relays;
+import io.spotline.protocol.message.ScanProgress;
 import io.spotline.protocol.message.ShardOrder;
 import io.spotline.protocol.message.SideFilePeers;
 import io.spotline.protocol.message.StageKey;
@@ -180,6 +181,10 @@ public final class CommandDispatcher {
                                 applyToAttempt(
                                         pieces.getAttemptId(),
                                         attempt -> attempt.fetchPieces(pieces)));
+        for (ScanProgress progress : message.getScanProgressList()) {
+            applyToAttempt(
+                    progress.getAttemptId(), attempt -> attempt.receiveScanProgress(progress));
+        }
         diskMonitor.startChecks();
         for (StageKey stage : message.getReleasedInputsList()) {
             applyToJob(stage, job -> job.releaseInput(stage.getStageIndex()));

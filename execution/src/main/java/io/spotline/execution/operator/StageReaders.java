@@ -13,6 +13,7 @@ import io.spotline.format.codec.Codecs;
 import io.spotline.format.source.CsvFormat;
 import io.spotline.format.source.InputSplits;
 import io.spotline.format.source.InputVerifier;
+import io.spotline.format.source.ScanRelay;
 import io.spotline.format.source.SequentialSplits;
 import io.spotline.format.source.SourceReader;
 import io.spotline.format.source.TextFormat;
@@ -38,7 +39,7 @@ public final class StageReaders {
 
         @Override
         public void scanSource(TaskContext task) {
-            var _ = locateSplits(task, format);
+            var _ = locateSplits(task, format, task.getEnvironment().getScanRelay());
         }
     }
 
@@ -185,7 +186,8 @@ public final class StageReaders {
         }
     }
 
-    private static List<InputSplit> locateSplits(TaskContext task, InputFormat<?> format) {
+    private static List<InputSplit> locateSplits(
+            TaskContext task, InputFormat<?> format, @Nullable ScanRelay relay) {
         List<InputSplit> splits = task.getTask().getSplitsList();
         if (SourceSplits.isSequential(splits)) {
             task.setSourceUri(InputSplits.getLogicalUri(splits.getFirst()));
@@ -196,6 +198,7 @@ public final class StageReaders {
                     format,
                     task.allowsBadRecords(),
                     task.getEnvironment(),
+                    relay,
                     task::checkCancellation);
         } catch (IOException exception) {
             task.checkCancellation();
@@ -211,7 +214,7 @@ public final class StageReaders {
         InputSplit firstObject =
                 task.getTask().hasFirstObject() ? task.getTask().getFirstObject() : null;
         SideOutputCollector sideOutput = task.getSideOutput();
-        for (InputSplit split : locateSplits(task, format)) {
+        for (InputSplit split : locateSplits(task, format, /* relay= */ null)) {
             if (split.getIndexFile()) {
                 continue;
             }

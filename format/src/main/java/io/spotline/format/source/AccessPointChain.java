@@ -9,6 +9,10 @@ import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,15 +30,28 @@ record AccessPointChain(
         AccessPointStore store,
         Runnable progressListener) {
     private static final AccessPoint FILE_END = AccessPoint.getDefaultInstance();
+    private static final double CONCURRENT_MATE_FRACTION = 0.95;
+    private static final ThreadFactory MATE_THREADS =
+            Thread.ofPlatform()
+                    .daemon()
+                    .inheritInheritableThreadLocals(false)
+                    .name("mate-scan")
+                    .factory();
+
+    /** Where a scan has ended, and the number of records that it has passed. */
+    private record Scan(ContentPosition position, long recordCount) {}
+
+    @FunctionalInterface
+    private interface EndFinder {
+        Optional<ContentPosition> findEnd(RangeScanner scanner) throws IOException;
+    }
 
     /**
      * Returns the access point of the range at the stored {@code offset}. It scans the ranges since
      * the last saved one, and saves theirs.
      */
     AccessPoint resolveAccessPoint(long offset) throws IOException {
-        InputSplit file = splits.getFirst();
-        long rangeCount = file.getObjectLength() / file.getRangeBytes();
-        long targetIndex = Math.min(rangeCount, offset / file.getRangeBytes());
+        long targetIndex = findRangeIndex(offset);
         long index = targetIndex;
         Optional<AccessPoint> saved = Optional.empty();
         for (; index > 0; index--) {
@@ -45,12 +62,25 @@ record AccessPointChain(
         }
         AccessPoint point = saved.orElseGet(this::createFileStart);
         for (; index < targetIndex; index++) {
-            if (!point.equals(FILE_END)) {
-                point = scanRange(point, index, /* isLast= */ index + 1 == rangeCount);
-            }
-            store.saveAccessPoint(createKey(index + 1), point);
+            point = scanRange(point, index);
+            saveAccessPoint(index + 1, point);
         }
         return point;
+    }
+
+    void saveAccessPoint(long rangeIndex, AccessPoint point) throws IOException {
+        store.saveAccessPoint(createKey(rangeIndex), point);
+    }
+
+    /**
+     * Returns the index of the range at {@code offset}, or the count of ranges at the file's end.
+     */
+    long findRangeIndex(long offset) {
+        return offset / splits.getFirst().getRangeBytes();
+    }
+
+    boolean isLastRange(long rangeIndex) {
+        return rangeIndex + 1 == findRangeIndex(splits.getFirst().getObjectLength());
     }
 
     private AccessPointStore.Key createKey(long rangeIndex) {
@@ -66,61 +96,110 @@ record AccessPointChain(
         return (createScanner() == null ? point : point.setRecordIndex(0)).build();
     }
 
-    private @Nullable RecordScanner createScanner() {
+    @Nullable RecordScanner createScanner() {
         return format.createRecordScanner(allowsBadRecords).orElse(null);
     }
 
-    private AccessPoint scanRange(AccessPoint start, long rangeIndex, boolean isLast)
-            throws IOException {
-        InputSplit file = splits.getFirst();
+    /** Returns the access point after {@code start}, which is that of range {@code rangeIndex}. */
+    AccessPoint scanRange(AccessPoint start, long rangeIndex) throws IOException {
+        if (start.equals(FILE_END)) {
+            return FILE_END;
+        }
         long stopOffset =
-                isLast ? ResumableDecoder.NO_STOP : (rangeIndex + 1) * file.getRangeBytes();
-        RecordScanner records = createScanner();
-        AccessPoint.Builder next = AccessPoint.newBuilder();
-        for (int index = 0; index < splits.size(); index++) {
-            ContentPosition position = start.getPositions(index);
-            InputSplit split = splits.get(index);
-            long endOffset = index == 0 ? stopOffset : estimateMateEnd(position);
-            Optional<ContentPosition> end;
-            try (ResumableDecoder decoder =
-                    ResumableDecoder.openDecoder(
-                            limitRequest(split, endOffset), opener, position.getDecoder())) {
-                RangeScanner scanner =
-                        new RangeScanner(
-                                decoder,
-                                position,
-                                /* isFileStart= */ rangeIndex == 0,
-                                index == 0 ? records : createScanner(),
-                                progressListener);
-                end =
-                        index == 0 || records == null
-                                ? scanner.scanToOffset(stopOffset)
-                                : scanner.scanRecords(records.getRecordCount());
-            } catch (MalformedRecordException exception) {
-                throw new MalformedRecordException(
-                        InputSplits.getLogicalUri(split) + ": " + exception.getMessage());
-            }
-            if (end.isEmpty()) {
-                return FILE_END;
-            }
-            next.addPositions(end.get());
+                isLastRange(rangeIndex)
+                        ? ResumableDecoder.NO_STOP
+                        : (rangeIndex + 1) * splits.getFirst().getRangeBytes();
+        if (splits.size() > 1) {
+            return scanPair(start, /* isFileStart= */ rangeIndex == 0, stopOffset);
         }
-        if (records != null) {
-            next.setRecordIndex(start.getRecordIndex() + records.getRecordCount());
-        }
-        return next.build();
+        return scanToOffset(splits.getFirst(), start.getPositions(0), rangeIndex == 0, stopOffset)
+                .map(end -> createAccessPoint(start, end.recordCount(), List.of(end.position())))
+                .orElse(FILE_END);
     }
 
-    /** The estimate is low, because a second request costs less than bytes that are not used. */
-    private long estimateMateEnd(ContentPosition start) {
+    private AccessPoint createAccessPoint(
+            AccessPoint previous, long recordCount, List<ContentPosition> positions) {
+        AccessPoint.Builder point = AccessPoint.newBuilder().addAllPositions(positions);
+        if (createScanner() != null) {
+            point.setRecordIndex(previous.getRecordIndex() + recordCount);
+        }
+        return point.build();
+    }
+
+    /**
+     * The mate's range ends after the file's number of records. A second thread scans the part that
+     * is almost certain to be within it.
+     */
+    private AccessPoint scanPair(AccessPoint start, boolean isFileStart, long stopOffset)
+            throws IOException {
+        InputSplit mate = splits.getLast();
+        Scan mateStart = new Scan(start.getPositions(1), 0);
+        Optional<Scan> end;
+        Future<Optional<Scan>> matePart;
+        try (ExecutorService executor = Executors.newSingleThreadExecutor(MATE_THREADS)) {
+            long mateStopOffset = estimateMateStop(mateStart.position());
+            matePart =
+                    executor.submit(
+                            () ->
+                                    scanToOffset(
+                                            mate,
+                                            mateStart.position(),
+                                            isFileStart,
+                                            mateStopOffset));
+            end = scanToOffset(splits.getFirst(), start.getPositions(0), isFileStart, stopOffset);
+        }
+        // If that part has failed, it is scanned again, which throws the error.
+        Optional<Scan> part =
+                matePart.state() == Future.State.SUCCESS ? matePart.resultNow() : Optional.empty();
+        if (end.isEmpty()) {
+            return FILE_END;
+        }
+        long recordCount = end.get().recordCount();
+        Scan from = part.filter(scan -> scan.recordCount() <= recordCount).orElse(mateStart);
+        return scanFile(
+                        InputSplits.limitRequest(mate, 0),
+                        from.position(),
+                        isFileStart && from.recordCount() == 0,
+                        scanner -> scanner.scanRecords(recordCount - from.recordCount()))
+                .map(
+                        mateEnd ->
+                                createAccessPoint(
+                                        start,
+                                        recordCount,
+                                        List.of(end.get().position(), mateEnd.position())))
+                .orElse(FILE_END);
+    }
+
+    private long estimateMateStop(ContentPosition start) {
         InputSplit file = splits.getFirst();
         double ratio = (double) splits.getLast().getObjectLength() / file.getObjectLength();
         return start.getDecoder().getBitOffset() / Byte.SIZE
-                + (long) (0.95 * ratio * file.getRangeBytes());
+                + (long) (CONCURRENT_MATE_FRACTION * ratio * file.getRangeBytes());
     }
 
-    /** The end of a split bounds the first request of a stream. */
-    private static InputSplit limitRequest(InputSplit split, long endOffset) {
-        return split.toBuilder().setEndOffset(Math.min(endOffset, split.getObjectLength())).build();
+    private Optional<Scan> scanToOffset(
+            InputSplit split, ContentPosition start, boolean isFileStart, long stopOffset)
+            throws IOException {
+        return scanFile(
+                InputSplits.limitRequest(split, stopOffset),
+                start,
+                isFileStart,
+                scanner -> scanner.scanToOffset(stopOffset));
+    }
+
+    private Optional<Scan> scanFile(
+            InputSplit split, ContentPosition start, boolean isFileStart, EndFinder finder)
+            throws IOException {
+        RecordScanner records = createScanner();
+        try (ResumableDecoder decoder =
+                ResumableDecoder.openDecoder(split, opener, start.getDecoder())) {
+            return finder.findEnd(
+                            new RangeScanner(
+                                    decoder, start, isFileStart, records, progressListener))
+                    .map(end -> new Scan(end, records == null ? 0 : records.getRecordCount()));
+        } catch (MalformedRecordException exception) {
+            throw new MalformedRecordException(
+                    InputSplits.getLogicalUri(split) + ": " + exception.getMessage());
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.spotline.format.source;
 
 import io.spotline.protocol.message.DecoderState;
+import io.spotline.protocol.message.DeferredTrailer;
 import io.spotline.protocol.message.GzipMemberState;
 import java.io.IOException;
 import java.util.zip.CRC32;
@@ -12,12 +13,11 @@ import org.jspecify.annotations.Nullable;
  * that the decoder that reaches a trailer verifies the whole member.
  */
 final class GzipDecoder extends ResumableDecoder {
-    private static final int CRC_POLYNOMIAL = 0xEDB88320;
-
     private final BitInput input;
     private final DeflateDecoder deflate;
     private final CRC32 checksum = new CRC32();
     private boolean needsBgzfEndBlock;
+    private @Nullable DeferredTrailer deferredTrailer;
 
     /** Null between members. Its CRC and its deflate state are those of the last resumption. */
     private GzipMemberState.@Nullable Builder member;
@@ -34,23 +34,11 @@ final class GzipDecoder extends ResumableDecoder {
 
     private void resumeMember(GzipMemberState state) {
         member = state.toBuilder();
-        seedChecksum(state.getCrc());
+        Crc32.setValue(checksum, state.getCrc());
         try {
             deflate.restoreState(state.getDeflate());
         } catch (DataFormatException exception) {
             throw new IllegalArgumentException("the saved state is invalid", exception);
-        }
-    }
-
-    /** {@link CRC32} has no setter, so this computes the four bytes whose CRC is {@code crc}. */
-    private void seedChecksum(int crc) {
-        int register = ~crc;
-        for (int count = 0; count < Integer.SIZE; count++) {
-            register = register < 0 ? ((register ^ CRC_POLYNOMIAL) << 1) | 1 : register << 1;
-        }
-        checksum.reset();
-        for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
-            checksum.update(~register >>> shift);
         }
     }
 
@@ -102,8 +90,17 @@ final class GzipDecoder extends ResumableDecoder {
     private void finishMember(GzipMemberState.Builder finished)
             throws IOException, DataFormatException {
         input.skipToByteBoundary();
-        if (input.readBits(Integer.SIZE) != (int) checksum.getValue()
-                || input.readBits(Integer.SIZE) != (int) finished.getContentLength()) {
+        int crc = input.readBits(Integer.SIZE);
+        int length = input.readBits(Integer.SIZE);
+        finished.clearDeflate().setCrc((int) checksum.getValue());
+        if (finished.getDefersTrailer()) {
+            deferredTrailer =
+                    DeferredTrailer.newBuilder()
+                            .setMember(finished)
+                            .setCrc(crc)
+                            .setLength(length)
+                            .build();
+        } else if (crc != finished.getCrc() || length != (int) finished.getContentLength()) {
             throw new DataFormatException(MemberInflater.CHECKSUM_MESSAGE);
         }
         needsBgzfEndBlock = finished.getIsBgzf() && finished.getContentLength() > 0;
@@ -124,6 +121,9 @@ final class GzipDecoder extends ResumableDecoder {
                     member.clone()
                             .setCrc((int) checksum.getValue())
                             .setDeflate(deflate.saveState()));
+        }
+        if (deferredTrailer != null) {
+            state.setDeferredTrailer(deferredTrailer);
         }
         return state.build();
     }

@@ -25,4 +25,9 @@ public final class InputSplits {
     public static String getLogicalUri(InputSplit split) {
         return split.getLogicalUri().isEmpty() ? split.getUri() : split.getLogicalUri();
     }
+
+    /** The end of a split bounds the first request of a stream. */
+    static InputSplit limitRequest(InputSplit split, long endOffset) {
+        return split.toBuilder().setEndOffset(Math.min(endOffset, split.getObjectLength())).build();
+    }
 }

@@ -56,7 +56,7 @@ public final class MateFiles {
         if (split.getRangeBytes() > 0) {
             double ratio = (double) mate.getObjectLength() / split.getObjectLength();
             mate.setRangeBytes(split.getRangeBytes())
-                    .setStartOffset(Math.round(ratio * split.getStartOffset()))
+                    .setStartOffset((long) Math.ceil(ratio * split.getStartOffset()))
                     .setEndOffset(Math.round(ratio * split.getEndOffset()));
         }
         return List.of(split.toBuilder().clearMate().build(), mate.build());

@@ -72,23 +72,25 @@ final class RangeScanner {
         if (decoder.getContentOffset() < firstRecordOffset) {
             return Optional.of(start);
         }
+        saveState();
         if (records == null) {
-            saveState();
             return Optional.of(describePosition());
         }
-        return scanToRecord(records.getRecordCount() + 1, offset + MAX_RECORD_BYTES);
+        return scanToRecord(records.getRecordCount() + 1, offset + MAX_RECORD_BYTES, () -> {});
     }
 
     /** Returns the start of the range after {@code recordCount} records. */
     Optional<ContentPosition> scanRecords(long recordCount) throws IOException {
-        return recordCount == 0 ? Optional.of(start) : scanToRecord(recordCount, Long.MAX_VALUE);
+        return recordCount == 0
+                ? Optional.of(start)
+                : scanToRecord(recordCount, Long.MAX_VALUE, this::saveState);
     }
 
-    private Optional<ContentPosition> scanToRecord(long recordCount, long maxOffset)
-            throws IOException {
+    private Optional<ContentPosition> scanToRecord(
+            long recordCount, long maxOffset, Runnable chunkListener) throws IOException {
         while (offset < maxOffset) {
             progressListener.run();
-            saveState();
+            chunkListener.run();
             if (!decoder.decodeChunk(ResumableDecoder.NO_STOP)) {
                 break;
             }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds and opens the content of the splits that start at access points. */
 public final class SequentialSplits {
@@ -32,6 +33,7 @@ public final class SequentialSplits {
      * sequential split has its {@code content_range}, and is omitted if earlier splits have all
      * records.
      *
+     * @param relay null unless the split is scanned before its access point exists
      * @param progressListener runs often during a scan, and can throw to cancel it
      * @throws MalformedRecordException if a scan finds corrupt compressed data
      */
@@ -40,6 +42,7 @@ public final class SequentialSplits {
             InputFormat<?> format,
             boolean allowsBadRecords,
             SourceEnvironment environment,
+            @Nullable ScanRelay relay,
             Runnable progressListener)
             throws IOException {
         List<InputSplit> located = new ArrayList<>();
@@ -56,7 +59,8 @@ public final class SequentialSplits {
                                         allowsBadRecords,
                                         new TrackingOpener(environment::openSource),
                                         environment.getAccessPoints(),
-                                        progressListener));
+                                        progressListener),
+                                relay);
             }
             if (files.size() > 1) {
                 located.add(files.getFirst().toBuilder().setMate(files.getLast()).build());
@@ -67,7 +71,11 @@ public final class SequentialSplits {
         return located;
     }
 
-    private static List<InputSplit> addRanges(AccessPointChain chain) throws IOException {
+    private static List<InputSplit> addRanges(AccessPointChain chain, @Nullable ScanRelay relay)
+            throws IOException {
+        if (relay != null) {
+            new SpeculativeScan(chain, relay).scanSplit();
+        }
         InputSplit split = chain.splits().getFirst();
         AccessPoint start = chain.resolveAccessPoint(split.getStartOffset());
         AccessPoint end = chain.resolveAccessPoint(split.getEndOffset());
@@ -90,7 +98,14 @@ public final class SequentialSplits {
         if (start.hasRecordIndex()) {
             range.setRecordIndex(start.getRecordIndex());
         }
-        return split.toBuilder().setContentRange(range).build();
+        InputSplit.Builder located = split.toBuilder().setContentRange(range);
+        if (split.getIsMate()) {
+            located.setEndOffset(
+                    end.getPositionsCount() == 0
+                            ? split.getObjectLength()
+                            : end.getPositions(fileIndex).getDecoder().getBitOffset() / Byte.SIZE);
+        }
+        return located.build();
     }
 
     static SplitInputStream openContent(InputSplit split, TrackingOpener opener)

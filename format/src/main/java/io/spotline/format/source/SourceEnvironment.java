@@ -3,6 +3,7 @@ package io.spotline.format.source;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
 
 /** What a task provides to the reader of an input split. */
 public interface SourceEnvironment {
@@ -20,6 +21,11 @@ public interface SourceEnvironment {
     /** Used only for sequential splits. */
     default AccessPointStore getAccessPoints() {
         throw new UnsupportedOperationException(getClass() + " stores no access points");
+    }
+
+    /** Returns null unless the task's split is scanned before its access point exists. */
+    default @Nullable ScanRelay getScanRelay() {
+        return null;
     }
 
     /** Returns the heap bytes that the task's buffers may use before they spill. */

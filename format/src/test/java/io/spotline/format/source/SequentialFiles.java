@@ -89,7 +89,7 @@ final class SequentialFiles implements SourceEnvironment {
         List<T> records = new ArrayList<>();
         List<String> target = rejects;
         for (InputSplit split :
-                SequentialSplits.locateSplits(task, format, target != null, this, () -> {})) {
+                SequentialSplits.locateSplits(task, format, target != null, this, null, () -> {})) {
             SourceReader.readSplit(
                     split,
                     null,

@@ -229,6 +229,8 @@ public final class ClusterScheduler implements Scheduler {
             case INPUTS_FETCHED_ATTEMPT_ID ->
                     components.workerEvents.applyFetch(
                             worker, event.getInputsFetchedAttemptId(), false);
+            case SCAN_PROGRESS ->
+                    components.scanAdvancer.forwardProgress(worker, event.getScanProgress());
             case SCANNED_ATTEMPT_ID ->
                     components.workerEvents.applyScan(worker, event.getScannedAttemptId());
             case STARTED_ATTEMPT_ID ->
@@ -542,6 +544,8 @@ public final class ClusterScheduler implements Scheduler {
         components.locations.publishDeltas();
         components.rangeAssigner.assignRanges(runningJobs);
         long backlogPriority = leaseByPriority(runningJobs);
+        components.scanAdvancer.advanceScans(
+                runningJobs, backlogPriority != TaskDispatcher.NO_PRIORITY);
         components.splitter.requestSplits(runningJobs, backlogPriority);
         components.speculator.launchDuplicates(
                 runningJobs, components.planner.getUnannouncedRate());

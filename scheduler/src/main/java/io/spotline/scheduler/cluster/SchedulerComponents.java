@@ -11,6 +11,7 @@ import io.spotline.scheduler.dispatch.CommandRepeater;
 import io.spotline.scheduler.dispatch.DeterminismVerifier;
 import io.spotline.scheduler.dispatch.HangBreaker;
 import io.spotline.scheduler.dispatch.LeaseManager;
+import io.spotline.scheduler.dispatch.ScanAdvancer;
 import io.spotline.scheduler.dispatch.Speculator;
 import io.spotline.scheduler.dispatch.TaskDispatcher;
 import io.spotline.scheduler.division.Divisions;
@@ -105,6 +106,7 @@ final class SchedulerComponents {
     final BranchAdmitter admitter;
     final GapDispatcher gapDispatcher;
     final AttemptSplitter splitter;
+    final ScanAdvancer scanAdvancer;
     final WorkerEvents workerEvents;
     final WorkerLifecycle lifecycle;
     final JvmAllocator jvms;
@@ -194,6 +196,7 @@ final class SchedulerComponents {
         rangeAssigner = new RangeAssigner(fleet, leases, divisions);
         dispatcher = new TaskDispatcher(fleet, leases, copyCosts, outbox);
         gapDispatcher = new GapDispatcher(fleet, leases, divisions, outbox);
+        scanAdvancer = new ScanAdvancer(fleet, attempts, leases, outbox);
         splitter =
                 new AttemptSplitter(
                         fleet,

@@ -63,6 +63,9 @@ public final class AttemptClassifier {
     }
 
     Status classifyAttempt(Attempt attempt) {
+        if (!attempt.hasStarted && attempt.task.awaitsScan()) {
+            return Status.NORMAL;
+        }
         if (isQueued(attempt)) {
             return Status.QUEUED;
         }

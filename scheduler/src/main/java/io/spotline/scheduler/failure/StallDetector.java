@@ -114,7 +114,10 @@ public final class StallDetector {
 
     private boolean isWorking(Attempt attempt) {
         StageRun stage = attempt.task.stage;
-        boolean isReadingSource = stage.plan.hasSource() && !attempt.hasFetchedInputs;
+        // Before it has a slot, only the scan of a sequential split is reported as active.
+        boolean isScanning = !attempt.hasStarted && attempt.activityMicros > 0;
+        boolean isReadingSource =
+                stage.plan.hasSource() && (!attempt.hasFetchedInputs || isScanning);
         // An adopted attempt counts as started even while it waits for a slot.
         boolean hasHeldSlot = attempt.hasStarted && attempt.slotEndMicros > attempt.startMicros;
         long ageMicros = outbox.getNowMicros() - attempt.progressMicros;

@@ -40,6 +40,9 @@ public final class Attempts {
     /** Stages whose attempts may have become blocked or unblocked. */
     private final Set<StageRun> affectedStages = new LinkedHashSet<>();
 
+    /** The attempts that have yet to be told that the split before theirs is scanned. */
+    private final Set<Attempt> scanWaitingAttempts = new LinkedHashSet<>();
+
     private int storeAttemptCount;
 
     public Attempts(
@@ -58,6 +61,11 @@ public final class Attempts {
     /** Returns whether any attempt reads input from the object store or writes output to it. */
     public boolean isStoreInUse() {
         return storeAttemptCount > 0;
+    }
+
+    /** The caller removes those that it tells. */
+    public Set<Attempt> getScanWaitingAttempts() {
+        return scanWaitingAttempts;
     }
 
     /** Only the {@code LeaseManager} calls this, after its eligibility check. */
@@ -80,6 +88,10 @@ public final class Attempts {
         stage.inputEdges.describeInputs(task, spec);
         if (stage.plan.hasSource()) {
             SourceSplits.addSplits(stage.plan.getSource(), task.index, spec);
+        }
+        if (task.awaitsScan() && SourceSplits.canScanAhead(stage.plan.getSource(), task.index)) {
+            spec.setScansAhead(true);
+            scanWaitingAttempts.add(attempt);
         }
         spec.setPublishesRuns(attempt.publishesRuns)
                 .setPositionCount(task.getPositionCount())
@@ -128,6 +140,8 @@ public final class Attempts {
         attempt.hasStarted = report.getInputsFetched();
         if (report.getIsScanned()) {
             markScanned(attempt);
+        } else if (SourceSplits.canScanAhead(task.stage.plan.getSource(), task.index)) {
+            scanWaitingAttempts.add(attempt);
         }
         attempt.progressMicros -= report.getSlotMicros();
         attempt.startMicros = attempt.progressMicros;
@@ -265,6 +279,7 @@ public final class Attempts {
         attempt.worker.attemptsById.remove(attempt.id);
         task.attempts = ImmutableLists.removeElement(task.attempts, attempt);
         stage.attempts.remove(attempt);
+        scanWaitingAttempts.remove(attempt);
         if (stage.attempts.isEmpty()) {
             stage.job.runningStages.remove(stage);
         }

@@ -108,7 +108,7 @@ public final class Lineage {
                 mustCompute
                         && task.attempts.isEmpty()
                         && task.division == null
-                        && !stage.lineage.scanWaitingIndexes.get(task.index);
+                        && !task.awaitsScan();
         stage.lineage.restorableIndexes.set(
                 partition.index, mustRestore && partition.isCheckpointed());
         stage.lineage.runnableRanks.set(task.rank, isRunnable);

@@ -116,6 +116,11 @@ public final class Task {
         return false;
     }
 
+    /** Returns whether the split before this task's sequential one has yet to be scanned. */
+    public boolean awaitsScan() {
+        return stage.lineage.scanWaitingIndexes.get(index);
+    }
+
     /** Returns whether the task is one of several suspects of a crash. */
     public boolean needsIsolation() {
         return failures != null && failures.needsIsolation;

@@ -11,6 +11,7 @@ import io.spotline.format.source.AccessPointStore;
 import io.spotline.format.source.InputAnnotations;
 import io.spotline.protocol.CommandUsages;
 import io.spotline.protocol.message.CommandUsage;
+import io.spotline.format.source.ScanRelay;
 import io.spotline.protocol.message.DependencyRecord;
 import io.spotline.protocol.message.DependencyRecordId;
 import io.spotline.protocol.message.FailureKind;
@@ -129,6 +130,11 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public InputAnnotations getInputAnnotations() {
         return source.getAnnotations();
+    }
+
+    @Override
+    public @Nullable ScanRelay getScanRelay() {
+        return source.getScanRelay();
     }
 
     @Override

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +45,8 @@ final class InputScanner implements AttemptDivider.Host {
     private final LoadedJob code;
     private final List<InputFetch> fetches;
     private final SourceInput source;
+    private @Nullable AttemptEnvironment lastEnvironment;
+    private volatile @Nullable Thread sourceThread;
 
     @FunctionalInterface
     private interface Scan<T> {
@@ -113,12 +116,23 @@ final class InputScanner implements AttemptDivider.Host {
 
     private boolean scanSource(AttemptEnvironment environment, int extractCount)
             throws TaskFailedException, IOException {
+        sourceThread = Thread.currentThread();
         for (int index = 0; index < extractCount; index++) {
             Objects.requireNonNull(source.getSpool())
                     .addExtracts(environment.getInputSegments(index));
         }
         code.scanSource(spec, environment);
         return true;
+    }
+
+    /** Returns the thread of {@link #scanSource}, unless it waits for another scan. */
+    @Nullable Thread findSourceThread() {
+        LeaderScanRelay relay = source.getScanRelay();
+        return relay != null && relay.isWaiting() ? null : sourceThread;
+    }
+
+    boolean pollActivity() {
+        return lastEnvironment != null && lastEnvironment.pollActivity();
     }
 
     @Override
@@ -198,6 +212,7 @@ final class InputScanner implements AttemptDivider.Host {
                         cancellation,
                         null,
                         null);
+        lastEnvironment = environment;
         job.getThreads()
                 .startAction(
                         () -> {

@@ -2,7 +2,6 @@ package io.spotline.worker.attempt;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import io.spotline.format.source.AccessPointStore;
 import io.spotline.format.source.InputAnnotations;
 import io.spotline.format.source.SequentialSplits;
 import io.spotline.protocol.message.InputSplit;
@@ -46,8 +45,9 @@ final class SourceInput {
     private final MemoryPool memory;
     private final SourceReadCounter readCounter;
     private final String checkpointUri;
-    private final AccessPointStore accessPoints;
+    private final StoredAccessPoints accessPoints;
     private final @Nullable SourceSpool spool;
+    private final @Nullable LeaderScanRelay relay;
     private final List<Prefetch> prefetches = new ArrayList<>();
     private final Queue<Prefetch> pendingPrefetches = new ConcurrentLinkedQueue<>();
     private final Queue<SourceStream> streams = new ConcurrentLinkedQueue<>();
@@ -66,6 +66,7 @@ final class SourceInput {
         readCounter = job.getSourceReads();
         checkpointUri = job.getDefinition().getCheckpointUri();
         accessPoints = new StoredAccessPoints(store, checkpointUri, spec.getKey().getStageIndex());
+        relay = spec.getScansAhead() ? new LeaderScanRelay(job, spec, accessPoints) : null;
         if (SequentialSplits.isSpooled(spec.getSplitsList())) {
             spool = new SourceSpool(job.allocateScratchPath(), spec.getSplitsList());
         } else {
@@ -82,6 +83,7 @@ final class SourceInput {
         checkpointUri = original.checkpointUri;
         accessPoints = original.accessPoints;
         spool = original.spool;
+        relay = original.relay;
     }
 
     private void reservePrefetches(List<InputSplit> splits, long maxPrefetchBytes) {
@@ -110,8 +112,12 @@ final class SourceInput {
         return new StoredAnnotations(store, checkpointUri);
     }
 
-    AccessPointStore getAccessPoints() {
+    StoredAccessPoints getAccessPoints() {
         return accessPoints;
+    }
+
+    @Nullable LeaderScanRelay getScanRelay() {
+        return relay;
     }
 
     @Nullable SourceSpool getSpool() {

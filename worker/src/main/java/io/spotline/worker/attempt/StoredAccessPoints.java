@@ -44,6 +44,11 @@ final class StoredAccessPoints implements AccessPointStore {
         return Optional.ofNullable(pointsByKey.get(key));
     }
 
+    /** Adds an access point that another attempt is about to save. */
+    void cacheAccessPoint(Key key, AccessPoint point) {
+        pointsByKey.put(key, point);
+    }
+
     private Optional<AccessPoint> readAccessPoint(String uri) throws IOException {
         byte[] frame;
         try {

@@ -16,6 +16,7 @@ import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.RunningTask;
+import io.spotline.protocol.message.ScanProgress;
 import io.spotline.protocol.message.SlowFetch;
 import io.spotline.protocol.message.SplitRequest;
 import io.spotline.protocol.message.Stage;
@@ -108,6 +109,10 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
     private int prefetchThreadCount;
     private boolean areInputsFetched;
     private boolean needsScan;
+
+    /** Null before and after the scan of a sequential split. */
+    private @Nullable InputScanner sourceScanner;
+
     private long computeMicros;
     private final long leaseNanos = System.nanoTime();
     private long fetchMicros;
@@ -159,7 +164,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                         .setAttemptId(spec.getAttemptId())
                         .setKey(spec.getKey())
                         .setInputsFetched(areInputsFetched)
-                        .setIsScanned(!needsScan)
+                        .setIsScanned(SourceSplits.isSequential(spec.getSplitsList()) && !needsScan)
                         .setSlotMicros(
                                 phase == Phase.UPLOADING || slotStartNanos == 0
                                         ? computeMicros
@@ -249,6 +254,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
             return;
         }
         InputScanner scanner = new InputScanner(services, job, spec, code, sourceFetches, source);
+        sourceScanner = scanner;
         if (sourceFetches.isEmpty()) {
             scanner.scanSource(cancellation, this::finishScan);
             return;
@@ -263,6 +269,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
     }
 
     private void finishScan(Outcome<Boolean> outcome) {
+        sourceScanner = null;
         releaseSourceFetches();
         if (outcome instanceof Outcome.Failed<Boolean>(TaskFailedException failure)) {
             failAttempt(failure);
@@ -382,7 +389,8 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
      * Tells the leader if the task has consumed or emitted a record in the last {@code interval}.
      */
     public void checkActivity(Duration interval) {
-        if (computeEnvironment != null && computeEnvironment.pollActivity()) {
+        if ((computeEnvironment != null && computeEnvironment.pollActivity())
+                || (sourceScanner != null && sourceScanner.pollActivity())) {
             job.reportEvent(WorkerEvent.newBuilder().setActiveAttemptId(spec.getAttemptId()));
             hangDetector.resetTimeouts();
         } else if (findJobThread() == null) {
@@ -399,7 +407,13 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
     private @Nullable Thread findJobThread() {
         boolean mayWaitForStore = !services.store().isReachable();
         return switch (phase) {
-            case FETCHING -> mayWaitForStore ? null : job.getLoadThread();
+            case FETCHING -> {
+                Thread thread =
+                        sourceScanner == null
+                                ? job.getLoadThread()
+                                : sourceScanner.findSourceThread();
+                yield mayWaitForStore ? null : thread;
+            }
             case COMPUTING ->
                     (mayWaitForStore && (stage.hasSource() || stage.getWritesSegments()))
                                     || (pieces != null && pieces.isWaitingForPieces())
@@ -445,6 +459,13 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
     public void splitRange(SplitRequest request) {
         if (divider != null) {
             divider.splitRange(request);
+        }
+    }
+
+    public void receiveScanProgress(ScanProgress progress) {
+        LeaderScanRelay relay = source.getScanRelay();
+        if (relay != null) {
+            relay.receiveProgress(progress);
         }
     }
 
