@@ -7,7 +7,8 @@ import java.lang.annotation.Target;
 
 /**
  * The Parquet type of a {@code BigDecimal} component, or of a list of them. Without it, the type is
- * {@code DECIMAL(38, 18)}. A value that would have to be rounded fails the job.
+ * {@code DECIMAL(38, 18)}. A value that would have to be rounded fails the job. For reading, it
+ * also marks a {@code long} as the unscaled value.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)

@@ -88,6 +88,11 @@ public interface FileSplit {
         throw new UnsupportedOperationException(describeFile() + " has no stored offsets");
     }
 
+    /** Returns the split's own file, whose stored bytes {@link #openPinnedRange} reads. */
+    default PinnedObject getStoredFile() {
+        throw new UnsupportedOperationException(describeFile() + " has no stored offsets");
+    }
+
     /** Reads a file that the format depends on; see {@link PinnedObject.Reader#openRange}. */
     default InputStream openPinnedRange(PinnedObject file, long offset, long byteCount)
             throws IOException {

@@ -73,6 +73,16 @@ public interface Pipeline {
 
     <T extends Record> Dataset<T> readCsv(String glob, Class<T> type, CsvOptions options);
 
+    /**
+     * Reads the columns of Parquet files that {@code type} has components for. Names match as in
+     * {@link #readTsvWithHeader}, and a {@code key=value} directory supplies a column too.
+     */
+    default <T extends Record> Dataset<T> readParquet(String glob, Class<T> type) {
+        return readParquet(glob, type, ParquetOptions.DEFAULT);
+    }
+
+    <T extends Record> Dataset<T> readParquet(String glob, Class<T> type, ParquetOptions options);
+
     <T> Dataset<T> read(String glob, InputFormat<T> format);
 
     /**

@@ -10,6 +10,7 @@ import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.ByteReader;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.Codecs;
+import io.spotline.format.parquet.read.ParquetInput;
 import io.spotline.format.source.CsvFormat;
 import io.spotline.format.source.InputSplits;
 import io.spotline.format.source.InputVerifier;
@@ -69,6 +70,7 @@ public final class StageReaders {
     public static boolean isBuiltIn(InputFormat<?> format) {
         return format instanceof TextFormat
                 || format instanceof TsvFormat
+                || format instanceof ParquetInput
                 || format instanceof CsvFormat;
     }
 

@@ -8,11 +8,13 @@ import io.spotline.api.FlatMapFunction;
 import io.spotline.api.HeaderFormat;
 import io.spotline.api.InputFormat;
 import io.spotline.api.PairFormat;
+import io.spotline.api.ParquetOptions;
 import io.spotline.api.PinnedObject;
 import io.spotline.api.Pipeline;
 import io.spotline.api.TsvOptions;
 import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.operator.StageReaders;
+import io.spotline.format.parquet.read.ParquetInput;
 import io.spotline.format.source.CsvFormat;
 import io.spotline.format.source.InputSplits;
 import io.spotline.format.source.PairInputFormat;
@@ -104,6 +106,12 @@ final class GraphPipeline implements Pipeline {
     @Override
     public <T extends Record> Dataset<T> readCsv(String glob, Class<T> type, CsvOptions options) {
         return addFileSource(glob, createCsvFormat(type, options)).addFunctions(options.toString());
+    }
+
+    @Override
+    public <T extends Record> Dataset<T> readParquet(
+            String glob, Class<T> type, ParquetOptions options) {
+        return addFileSource(glob, new ParquetInput<>(type, options)).addFunctions(options);
     }
 
     @Override

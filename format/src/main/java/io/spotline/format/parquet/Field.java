@@ -4,6 +4,7 @@ import static java.lang.invoke.MethodType.methodType;
 
 import io.spotline.api.Decimal;
 import io.spotline.format.codec.DataType;
+import io.spotline.format.source.ColumnNames;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;
@@ -117,7 +118,7 @@ record Field(
             RecordComponent component = components[index];
             fields.add(
                     createField(
-                            component.getName(),
+                            ColumnNames.getName(component),
                             path + "." + component.getName(),
                             record.components().get(index).type(),
                             !component.getType().isPrimitive(),

@@ -134,6 +134,12 @@ record ObjectSplit(
     }
 
     @Override
+    public PinnedObject getStoredFile() {
+        return new PinnedObject(
+                getFileUri(), split.getObjectLength(), split.getUri(), split.getEtag());
+    }
+
+    @Override
     public long getStartOffset() {
         return split.getStartOffset();
     }

@@ -4,6 +4,7 @@ import static java.lang.invoke.MethodType.methodType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.api.ByteFields;
+import io.spotline.api.ColumnName;
 import io.spotline.api.Fields;
 import io.spotline.api.MalformedRecordException;
 import java.io.UncheckedIOException;
@@ -17,7 +18,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -42,9 +42,7 @@ final class RowParser<T> {
         RecordComponent[] components = type.getRecordComponents();
         try {
             MethodHandle[] parsers = new MethodHandle[components.length];
-            Class<?>[] componentTypes = new Class<?>[components.length];
             for (int index = 0; index < components.length; index++) {
-                componentTypes[index] = components[index].getType();
                 MethodHandle getFieldIndex =
                         MethodHandles.insertArguments(
                                 MethodHandles.arrayElementGetter(int[].class), 1, index);
@@ -52,8 +50,7 @@ final class RowParser<T> {
                         MethodHandles.filterArguments(
                                 createFieldParser(components[index]), 1, getFieldIndex);
             }
-            Constructor<T> constructor = type.getDeclaredConstructor(componentTypes);
-            constructor.setAccessible(true);
+            Constructor<T> constructor = RecordHandles.getConstructor(type);
             this.integerRows = IntegerRowFactory.createFactory(constructor);
             this.parseRow =
                     RecordHandles.composeConstructor(
@@ -69,7 +66,7 @@ final class RowParser<T> {
     }
 
     List<String> getComponentNames() {
-        return Arrays.stream(type.getRecordComponents()).map(RecordComponent::getName).toList();
+        return Arrays.stream(type.getRecordComponents()).map(ColumnNames::getName).toList();
     }
 
     /**
@@ -77,11 +74,19 @@ final class RowParser<T> {
      * punctuation, so {@code Sample ID} and {@code sample_id} match {@code sampleId}.
      */
     int[] findFieldIndexes(List<String> header) {
-        List<String> columnNames = header.stream().map(RowParser::normalizeName).toList();
+        List<String> normalizedNames = header.stream().map(ColumnNames::normalizeName).toList();
         List<String> componentNames = getComponentNames();
         int[] fieldIndexes = new int[componentNames.size()];
         for (int index = 0; index < fieldIndexes.length; index++) {
-            String name = normalizeName(componentNames.get(index));
+            // An explicit name is compared exactly if a column has it.
+            boolean isExact =
+                    type.getRecordComponents()[index].isAnnotationPresent(ColumnName.class)
+                            && header.contains(componentNames.get(index));
+            List<String> columnNames = isExact ? header : normalizedNames;
+            String name =
+                    isExact
+                            ? componentNames.get(index)
+                            : ColumnNames.normalizeName(componentNames.get(index));
             fieldIndexes[index] = columnNames.indexOf(name);
             if (fieldIndexes[index] < 0 && SECTION_TITLE.matcher(header.getFirst()).lookingAt()) {
                 throw new MalformedRecordException(
@@ -135,10 +140,6 @@ final class RowParser<T> {
                                 .formatted(type.getSimpleName(), cause, values));
         exception.setStackTrace(cause.getStackTrace());
         return exception;
-    }
-
-    private static String normalizeName(String name) {
-        return name.replaceAll("[^\\p{L}\\p{N}]", "").toLowerCase(Locale.ROOT);
     }
 
     /** Returns a handle from the fields and a field index to the component's type. */

@@ -2,12 +2,15 @@ package io.spotline.format.source;
 
 import com.google.protobuf.ByteString;
 import io.spotline.api.Emitter;
+import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.protocol.DefinitionSet;
 import io.spotline.protocol.message.HeaderDefinition;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PinnedFile;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -27,6 +30,12 @@ public final class SourceReader {
     @FunctionalInterface
     public interface FileOpener {
         InputStream openStream() throws IOException;
+    }
+
+    /** Reads metadata, such as a header, from a whole file. */
+    @FunctionalInterface
+    public interface Inspector<T> {
+        T inspectFile(FileSplit file) throws IOException;
     }
 
     private SourceReader() {}
@@ -88,7 +97,29 @@ public final class SourceReader {
             InputFormat<T> format,
             Emitter<T> output)
             throws IOException {
-        readObject(description, length, (_, _) -> file.openStream(), format, output);
+        StoredInput.Opener opener =
+                (_, offset) -> {
+                    InputStream input = file.openStream();
+                    input.skipNBytes(offset);
+                    return input;
+                };
+        readObject(description, length, opener, format, output);
+    }
+
+    /**
+     * Returns what {@code reader} finds in {@code object}, outside a task. Errors name the file.
+     */
+    public static <T> T inspectObject(ObjectStore store, ObjectInfo object, Inspector<T> reader)
+            throws IOException {
+        InputSplit split = ObjectSplit.extendToWholeObject(InputSplits.convertToSplit(object));
+        TrackingOpener opener = new TrackingOpener((_, offset) -> store.openObject(object, offset));
+        try {
+            return reader.inspectFile(
+                    new ObjectSplit(split, null, opener, /* memoryBudgetBytes= */ 0));
+        } catch (MalformedRecordException exception) {
+            opener.checkFailure();
+            throw new MalformedRecordException(object.logicalUri() + ": " + exception.getMessage());
+        }
     }
 
     static <T> void readObject(

@@ -1,0 +1,91 @@
+package io.spotline.format.parquet.read;
+
+import com.github.luben.zstd.Zstd;
+import io.airlift.compress.v3.lz4.Lz4JavaDecompressor;
+import io.airlift.compress.v3.snappy.SnappyJavaDecompressor;
+import io.spotline.api.MalformedRecordException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.zip.GZIPInputStream;
+import org.apache.parquet.format.CompressionCodec;
+import org.brotli.dec.BrotliInputStream;
+
+/** The compression codecs of pages. */
+@SuppressWarnings("ByteBufferBackingArray") // No buffer is a slice.
+final class PageDecompressor {
+    private PageDecompressor() {}
+
+    /** Decompresses the remaining bytes of {@code source} to exactly those of {@code target}. */
+    static void decompressPage(CompressionCodec codec, ByteBuffer source, ByteBuffer target)
+            throws IOException {
+        byte[] input = source.array();
+        int offset = source.position();
+        int length = source.remaining();
+        byte[] output = target.array();
+        int start = target.position();
+        int expectedLength = target.remaining();
+        if (expectedLength == 0) {
+            return;
+        }
+        long actualLength =
+                switch (codec) {
+                    case UNCOMPRESSED -> {
+                        source.get(output, start, expectedLength);
+                        yield length;
+                    }
+                    case SNAPPY ->
+                            new SnappyJavaDecompressor()
+                                    .decompress(
+                                            input, offset, length, output, start, expectedLength);
+                    case ZSTD ->
+                            Zstd.decompressByteArray(
+                                    output, start, expectedLength, input, offset, length);
+                    case LZ4_RAW -> decompressLz4(source, length, target);
+                    case LZ4 -> decompressHadoopLz4(source, target);
+                    case GZIP, BROTLI -> {
+                        InputStream stored = new ByteArrayInputStream(input, offset, length);
+                        try (InputStream content =
+                                codec == CompressionCodec.GZIP
+                                        ? new GZIPInputStream(stored)
+                                        : new BrotliInputStream(stored)) {
+                            int byteCount = content.readNBytes(output, start, expectedLength);
+                            yield byteCount + content.readNBytes(1).length;
+                        }
+                    }
+                    case LZO ->
+                            throw new MalformedRecordException("LZO compression is unsupported");
+                };
+        if (actualLength != expectedLength) {
+            throw new MalformedRecordException(
+                    "a page has %d bytes, expected %d".formatted(actualLength, expectedLength));
+        }
+    }
+
+    /** A frame is its uncompressed length and its blocks, each after its compressed length. */
+    private static int decompressHadoopLz4(ByteBuffer source, ByteBuffer target) {
+        int byteCount = 0;
+        while (source.hasRemaining()) {
+            for (int end = byteCount + source.getInt(); byteCount < end; ) {
+                byteCount += decompressLz4(source, source.getInt(), target);
+            }
+        }
+        return byteCount;
+    }
+
+    private static int decompressLz4(ByteBuffer source, int length, ByteBuffer target) {
+        int byteCount =
+                new Lz4JavaDecompressor()
+                        .decompress(
+                                source.array(),
+                                source.position(),
+                                length,
+                                target.array(),
+                                target.position(),
+                                target.remaining());
+        source.position(source.position() + length);
+        target.position(target.position() + byteCount);
+        return byteCount;
+    }
+}

@@ -1,0 +1,55 @@
+package io.spotline.format.parquet.read;
+
+import java.util.Objects;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One batch of one column's values, as {@link ValueConverter} represents them. */
+final class Vector {
+    static final int CAPACITY = 1024;
+
+    final boolean hasObjects;
+    final long[] numbers;
+    final @Nullable Object[] objects;
+    final boolean[] isNull = new boolean[CAPACITY];
+    private final LongFunction<Object> boxNumber;
+    // If false, isNull is stale.
+    boolean hasNulls;
+
+    /** Creates a vector of objects. */
+    Vector() {
+        this(true, value -> value, CAPACITY);
+    }
+
+    Vector(ValueConverter converter, int capacity) {
+        this(converter.decodeObject() != null, converter.boxNumber(), capacity);
+    }
+
+    private Vector(boolean hasObjects, LongFunction<Object> boxNumber, int capacity) {
+        this.hasObjects = hasObjects;
+        this.boxNumber = boxNumber;
+        numbers = new long[hasObjects ? 0 : capacity];
+        objects = new Object[hasObjects ? capacity : 0];
+    }
+
+    @Nullable Object getObject(int index) {
+        if (hasNulls && isNull[index]) {
+            return null;
+        }
+        return hasObjects ? objects[index] : boxNumber.apply(numbers[index]);
+    }
+
+    /** For a value that is not null. */
+    long getLong(int index) {
+        return hasObjects ? (Long) requireObject(index) : numbers[index];
+    }
+
+    /** For a value that is not null. */
+    int getInt(int index) {
+        return hasObjects ? (Integer) requireObject(index) : (int) numbers[index];
+    }
+
+    private Object requireObject(int index) {
+        return Objects.requireNonNull(objects[index]);
+    }
+}
