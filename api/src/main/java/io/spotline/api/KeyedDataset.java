@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * A dataset with a key function. Operators that use the same instance share one shuffle.
@@ -48,6 +49,48 @@ public interface KeyedDataset<K, T> {
     /** Like {@link #join}; a record without a match is passed once, with null. */
     <U, R> Dataset<R> leftJoin(
             KeyedDataset<K, U> other, Class<R> resultType, LeftJoinFunction<T, U, R> function);
+
+    /**
+     * Like {@link #join}; a record of either side without a match is passed once, with null. Both
+     * sides are shuffled, and one task handles all records of a key.
+     */
+    default <U, R> Dataset<R> fullJoin(
+            KeyedDataset<K, U> other, Class<R> resultType, FullJoinFunction<T, U, R> function) {
+        return coGroup(
+                other,
+                resultType,
+                (_, lefts, rights, output) -> {
+                    boolean hasLeft = false;
+                    for (T left : lefts) {
+                        hasLeft = true;
+                        boolean hasRight = false;
+                        for (U right : rights) {
+                            hasRight = true;
+                            output.emit(function.apply(left, right));
+                        }
+                        if (!hasRight) {
+                            output.emit(function.apply(left, null));
+                        }
+                    }
+                    if (!hasLeft) {
+                        rights.forEach(right -> output.emit(function.apply(null, right)));
+                    }
+                });
+    }
+
+    /**
+     * Emits one result for each pair of records with equal keys in which each starts before the
+     * other ends, so ends are exclusive. The time is linear in the records and the results, however
+     * long or dense the intervals are. Every worker loads about a byte per record of {@code other}.
+     */
+    <U, R> Dataset<R> overlapJoin(
+            KeyedDataset<K, U> other,
+            ToLongFunction<? super T> getStart,
+            ToLongFunction<? super T> getEnd,
+            ToLongFunction<? super U> getOtherStart,
+            ToLongFunction<? super U> getOtherEnd,
+            Class<R> resultType,
+            BiFunction<? super T, ? super U, ? extends R> function);
 
     /** Keeps, once each, the records whose key occurs in {@code other}. */
     <U> Dataset<T> semiJoin(KeyedDataset<K, U> other);

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** A keyed dataset as a shuffle node, which is planned only if an operator reads it. */
 final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
@@ -96,6 +97,26 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
         JoinDefinition<T, U, R> join =
                 new JoinDefinition<>(function::apply, record -> function.apply(record, null));
         return addJoin("leftJoin", other, resultType, join).addFunctions(function);
+    }
+
+    @Override
+    public <U, R> Dataset<R> overlapJoin(
+            KeyedDataset<K, U> other,
+            ToLongFunction<? super T> getStart,
+            ToLongFunction<? super T> getEnd,
+            ToLongFunction<? super U> getOtherStart,
+            ToLongFunction<? super U> getOtherEnd,
+            Class<R> resultType,
+            BiFunction<? super T, ? super U, ? extends R> function) {
+        GraphKeyedDataset<K, U> right = requireSameKeyType(other);
+        return OverlapJoin.addJoin(
+                this,
+                new OverlapJoin.Side<>(dataset.type, getStart, getEnd),
+                right,
+                new OverlapJoin.Side<>(right.dataset.type, getOtherStart, getOtherEnd),
+                right.isBroadcast,
+                resultType,
+                function);
     }
 
     @Override

@@ -55,7 +55,9 @@ public final class PartitionValues {
             } else if (type == long.class) {
                 return Long.valueOf(text);
             } else if (type == int.class) {
-                return Integer.valueOf(text);
+                return text.lastIndexOf('-') > 0
+                        ? Math.toIntExact(LocalDate.parse(text).toEpochDay())
+                        : Integer.parseInt(text);
             } else if (type == short.class) {
                 return Short.valueOf(text);
             } else if (type == byte.class) {

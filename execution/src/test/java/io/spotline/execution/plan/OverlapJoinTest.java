@@ -1,0 +1,101 @@
+package io.spotline.execution.plan;
+
+import static io.spotline.execution.TestJobs.createDataset;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.api.KeyedDataset;
+import io.spotline.execution.TestJobs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OverlapJoinTest {
+    record Interval(int id, String contig, long start, long end) {}
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsThePairsOfANestedLoop(boolean isBroadcast) throws Exception {
+        List<Interval> reads = generateIntervals(1, "abc");
+        List<Interval> genes = generateIntervals(2, "abd");
+        List<String> expected = new ArrayList<>();
+        for (Interval read : reads) {
+            genes.stream()
+                    .filter(
+                            gene ->
+                                    gene.contig.equals(read.contig)
+                                            && read.start < gene.end
+                                            && gene.start < read.end)
+                    .forEach(gene -> expected.add(read.id + " " + gene.id));
+        }
+
+        TestJobs.Result result =
+                TestJobs.runAtBothBudgets(
+                        pipeline -> {
+                            KeyedDataset<String, Interval> right =
+                                    createDataset(pipeline, Interval.class, genes, 3)
+                                            .keyBy(String.class, Interval::contig);
+                            createDataset(pipeline, Interval.class, reads, 3)
+                                    .keyBy(String.class, Interval::contig)
+                                    .overlapJoin(
+                                            isBroadcast ? right.broadcast() : right,
+                                            Interval::start,
+                                            Interval::end,
+                                            Interval::start,
+                                            Interval::end,
+                                            String.class,
+                                            (read, gene) -> read.id + " " + gene.id)
+                                    .writeText("pairs", pair -> pair);
+                        });
+
+        assertThat(result.getLines("pairs").stream().sorted().toList())
+                .isNotEmpty()
+                .isEqualTo(expected.stream().sorted().toList());
+    }
+
+    @Test
+    void fullJoinKeepsTheUnmatchedRecordsOfBothSides() throws Exception {
+        TestJobs.Result result =
+                TestJobs.runAtBothBudgets(
+                        pipeline ->
+                                createDataset(pipeline, String.class, List.of("a1", "b1", "b2"), 2)
+                                        .keyBy(Character.class, text -> text.charAt(0))
+                                        .fullJoin(
+                                                createDataset(
+                                                                pipeline,
+                                                                String.class,
+                                                                List.of("b3", "b4", "c1"),
+                                                                2)
+                                                        .keyBy(
+                                                                Character.class,
+                                                                text -> text.charAt(0)),
+                                                String.class,
+                                                (left, right) -> left + " " + right)
+                                        .writeText("pairs", pair -> pair));
+
+        assertThat(result.getLines("pairs"))
+                .containsExactlyInAnyOrder(
+                        "a1 null", "b1 b3", "b1 b4", "b2 b3", "b2 b4", "null c1");
+    }
+
+    /** Has empty, reversed, unbounded and equal intervals. */
+    private static List<Interval> generateIntervals(long seed, String contigs) {
+        Random random = new Random(seed);
+        return IntStream.range(0, 1500)
+                .mapToObj(
+                        id -> {
+                            long start = id % 10 == 0 ? 500 : random.nextInt(-100, 5000);
+                            long end =
+                                    id % 200 == 0 ? Long.MAX_VALUE : start + random.nextInt(-2, 30);
+                            return new Interval(
+                                    id,
+                                    "" + contigs.charAt(id % 3),
+                                    id % 301 == 0 ? Long.MIN_VALUE : start,
+                                    end);
+                        })
+                .toList();
+    }
+}
