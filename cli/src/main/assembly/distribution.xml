@@ -117,6 +117,15 @@
       <outputFileNameMapping>aws-ec2.jar</outputFileNameMapping>
     </dependencySet>
     <dependencySet>
+      <outputDirectory>lib/sql</outputDirectory>
+      <scope>provided</scope>
+      <includes>
+        <include>io.spotline:spotline-sql</include>
+        <include>org.apache.calcite*:*</include>
+        <include>org.apache.commons:commons-math3</include>
+      </includes>
+    </dependencySet>
+    <dependencySet>
       <outputDirectory>maven/io/spotline</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
       <includes>

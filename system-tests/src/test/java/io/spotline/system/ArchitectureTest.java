@@ -28,7 +28,7 @@ class ArchitectureTest {
                     List.of("testbed"),
                     List.of("coordinator", "worker"),
                     List.of("scheduler"),
-                    List.of("execution"),
+                    List.of("execution", "sql"),
                     List.of("format"),
                     List.of("plan"),
                     List.of("protocol", "storage"),

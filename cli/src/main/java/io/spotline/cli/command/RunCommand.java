@@ -1,75 +1,21 @@
 package io.spotline.cli.command;
 
-import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.client.JobSubmission;
-import io.spotline.cli.cluster.ClusterConfig;
-import io.spotline.cli.cluster.LocalCluster;
-import io.spotline.cli.cluster.RunState;
-import io.spotline.cli.cluster.TraceRun;
 import io.spotline.cli.display.JobFormats;
-import io.spotline.cli.display.ResumeFormats;
-import io.spotline.cli.option.Converters;
-import io.spotline.cli.option.HtmlReportOption;
+import io.spotline.cli.option.JobJarOptions;
 import io.spotline.cli.option.OutputOptions;
-import io.spotline.cli.option.SubmissionOptions;
-import io.spotline.cli.option.TemporaryClusterOptions;
 import io.spotline.cli.option.WaitOptions;
-import io.spotline.cli.option.WorkerOptions;
-import io.spotline.protocol.JobStates;
-import io.spotline.protocol.message.JobOptions;
-import io.spotline.protocol.message.JobReport;
 import io.spotline.storage.ObjectStores;
-import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.object.ObjectStore;
-import io.spotline.storage.object.StorageUris;
-import io.spotline.testbed.trace.Trace;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HexFormat;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(name = "run", description = "Runs a job on a temporary cluster on this machine.")
 final class RunCommand implements Callable<Integer> {
-    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
-
-    @Mixin private SubmissionOptions submissionOptions = new SubmissionOptions();
-
-    @Option(
-            names = "--workers",
-            paramLabel = "N",
-            converter = Converters.PositiveCount.class,
-            description = "Default: enough to use every core.")
-    private @Nullable Integer workerCount;
-
-    @Option(
-            names = "--trace",
-            paramLabel = "FILE",
-            description =
-                    "Replays these faults from the submission on; see 'spotline trace'. Default: none.")
-    private @Nullable Path tracePath;
-
-    @Option(
-            names = "--time-scale",
-            paramLabel = "S",
-            converter = Converters.PositiveNumber.class,
-            description = "Divides the trace's times and the workers' notice. Default: 1.")
-    private double timeScale = 1;
-
-    @Option(
-            names = "--state-directory",
-            paramLabel = "DIR",
-            description =
-                    "Keeps the jobs' retained data there, for a later run with --resume. Default: nothing is kept.")
-    private @Nullable Path stateDirectory;
-
-    @Mixin private HtmlReportOption htmlReport = new HtmlReportOption();
-    @Mixin private WorkerOptions workerOptions = new WorkerOptions();
-    @Mixin private TemporaryClusterOptions clusterOptions = new TemporaryClusterOptions();
+    @Mixin private JobJarOptions jobOptions = new JobJarOptions();
+    @Mixin private TemporaryRun temporaryRun = new TemporaryRun();
     @Mixin private WaitOptions waitOptions = new WaitOptions();
     @Mixin private OutputOptions output = new OutputOptions();
 
@@ -77,97 +23,11 @@ final class RunCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         JobSubmission submission;
         try (ObjectStore store = ObjectStores.createDefault()) {
-            submission = submissionOptions.planJob(store);
+            submission = jobOptions.planJob(store);
         }
-        workerOptions.fitCommands(submission.request().getGraph());
-        if (stateDirectory == null) {
-            JobOptions options = submission.request().getOptions();
-            if (!options.getResumedJobId().isEmpty()
-                    || options.getRetainsCompleted()
-                    || options.getRetentionSeconds() > 0) {
-                throw new IllegalArgumentException(
-                        "--resume, --retain and --retain-completed require --state-directory");
-            }
-            submission = submission.withoutRetention();
-        }
-        int minDefaultCount = submission.request().getVerifyDeterminism() ? 2 : 1;
-        int count =
-                workerCount != null
-                        ? workerCount
-                        : Math.max(
-                                minDefaultCount,
-                                workerOptions.computeWorkerCount(
-                                        Runtime.getRuntime().availableProcessors()));
-        int minWorkerCount = submission.request().getOptions().getMinWorkerCount();
-        if (minWorkerCount > count) {
-            throw new IllegalArgumentException(
-                    "--min-workers=%d exceeds --workers=%d, so the job would never start"
-                            .formatted(minWorkerCount, count));
-        }
-        Trace trace = tracePath == null ? Trace.EMPTY : Trace.readTrace(tracePath);
-        htmlReport.prepareOutput();
-        // A trace can kill the leader.
-        ClusterConfig config =
-                workerOptions
-                        .createConfig(0, count)
-                        .setCoordinatorCount(tracePath == null ? 1 : 3)
-                        .scaleNotice(timeScale);
-        if (stateDirectory == null) {
-            return runJob(submission, config.useDirectoryStore(), trace, null);
-        }
-        try (RunState state = new RunState(stateDirectory)) {
-            state.configureCluster(config);
-            return runJob(submission, config, trace, state);
-        }
-    }
-
-    private int runJob(
-            JobSubmission submission, ClusterConfig config, Trace trace, @Nullable RunState state)
-            throws IOException, InterruptedException {
-        try (LocalCluster cluster = clusterOptions.createCluster(config);
-                ApiClient client = cluster.createClient(RETRY_TIMEOUT)) {
-            cluster.startServers(config);
-            if (state != null) {
-                // With a worker, such a job could finish and publish its output first.
-                state.cancelInterruptedJobs(cluster, client);
-            }
-            cluster.startWorkers(config);
-            String outputUri = submission.request().getOutputUri();
-            if (state == null && !StorageUris.isS3Uri(outputUri)) {
-                cluster.deleteAttemptsOnClose(outputUri);
-            }
-            JobReport report;
-            try (TraceRun run = new TraceRun(cluster, client, trace, timeScale)) {
-                report = run.submitJob(submission);
-                System.err.print(ResumeFormats.formatReuse(report));
-                if (state == null) {
-                    deleteAttemptsOnClose(cluster, report);
-                } else {
-                    System.err.println("submitted job " + report.getJobId());
-                }
-                report = waitOptions.awaitJob(client, report.getJobId());
-            }
-            if (state != null) {
-                state.awaitSavedData(client);
-                // The attempts of any other job can be retained parts.
-                if (report.getState().equals(JobStates.COMPLETED)) {
-                    deleteAttemptsOnClose(cluster, report);
-                }
-            }
-            htmlReport.writeReport(report, HtmlReportOption.formatOrigin(timeScale));
-            output.printResult(report, JobFormats.formatSummary(report));
-            return WaitOptions.getExitCode(report).getNumber();
-        }
-    }
-
-    private static void deleteAttemptsOnClose(LocalCluster cluster, JobReport report)
-            throws IOException {
-        if (StorageUris.isS3Uri(report.getOutputUri())) {
-            cluster.addCloseListener(new UncommittedParts(report));
-        } else {
-            long jobId = HexFormat.fromHexDigitsToLong(report.getJobId());
-            cluster.deleteOnClose(
-                    StorageUris.getPath(OutputLayout.getAttemptsUri(report.getOutputUri(), jobId)));
-        }
+        return temporaryRun.runJob(
+                submission,
+                waitOptions,
+                report -> output.printResult(report, JobFormats.formatSummary(report)));
     }
 }

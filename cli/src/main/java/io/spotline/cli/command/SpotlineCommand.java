@@ -25,6 +25,7 @@ public final class SpotlineCommand {
                     DemoCommand.class,
                     NewCommand.class,
                     RunCommand.class,
+                    SqlCommand.class,
                     ClusterCommand.class,
                     SubmitCommand.class,
                     StatusCommand.class,

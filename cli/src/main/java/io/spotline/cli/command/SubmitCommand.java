@@ -6,8 +6,8 @@ import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.display.ResumeFormats;
 import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ConnectionOptions;
+import io.spotline.cli.option.JobJarOptions;
 import io.spotline.cli.option.OutputOptions;
-import io.spotline.cli.option.SubmissionOptions;
 import io.spotline.cli.option.WaitOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.storage.object.ObjectStore;
@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
         name = "submit",
         description = "Submits a job and prints its id, or with --wait its report.")
 final class SubmitCommand implements Callable<Integer> {
-    @Mixin private SubmissionOptions submissionOptions = new SubmissionOptions();
+    @Mixin private JobJarOptions jobOptions = new JobJarOptions();
 
     @Option(
             names = "--idempotency-key",
@@ -41,7 +41,7 @@ final class SubmitCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         try (ApiClient client = connection.createClient();
                 ObjectStore store = connection.createStore()) {
-            JobSubmission submission = submissionOptions.planJob(store);
+            JobSubmission submission = jobOptions.planJob(store);
             if (!idempotencyKey.isEmpty()) {
                 submission = submission.withIdempotencyKey(idempotencyKey);
             }

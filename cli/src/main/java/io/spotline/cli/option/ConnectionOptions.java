@@ -111,6 +111,18 @@ public final class ConnectionOptions {
         return !clusterOption.isExplicit() && !getCoordinators().isEmpty();
     }
 
+    /** Returns whether an option or a variable names a cluster, or the default one is running. */
+    public boolean hasCluster() throws IOException {
+        Path directory = clusterOption.getDirectory();
+        return isRemote()
+                || clusterOption.isExplicit()
+                || (LocalCluster.isClusterDirectory(directory)
+                        && !LocalCluster.attachCluster(directory)
+                                .getProcesses()
+                                .listRunningNames()
+                                .isEmpty());
+    }
+
     public LocalCluster attachRunningCluster() throws IOException {
         LocalCluster cluster = LocalCluster.attachCluster(clusterOption.getDirectory());
         if (cluster.getProcesses().listRunningNames().isEmpty()) {

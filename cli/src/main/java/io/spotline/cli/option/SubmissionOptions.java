@@ -13,25 +13,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
-/** The job that {@code submit} and {@code run} execute. */
+/** The arguments and settings of a job. */
 public final class SubmissionOptions {
-    @Parameters(index = "0", paramLabel = "JAR", description = "The jar with the job's classes.")
-    private Path jar = Path.of("");
-
-    @Parameters(index = "1", paramLabel = "CLASS", description = "The class that implements Job.")
-    private String className = "";
-
     @Option(names = "--input", paramLabel = "URI", description = "Short for --arg input=URI.")
     private @Nullable String input;
-
-    @Option(
-            names = "--output",
-            paramLabel = "URI",
-            required = true,
-            description = "A directory or s3://bucket/prefix that holds no output yet.")
-    private String output = "";
 
     // Not a Map, because picocli interprets quotes when it splits an entry.
     @Option(names = "--arg", paramLabel = "KEY=VALUE", description = "An argument of the job.")
@@ -83,8 +69,7 @@ public final class SubmissionOptions {
     @Mixin private JobLimitOptions limitOptions = new JobLimitOptions();
     @Mixin private RetentionOptions retentionOptions = new RetentionOptions();
 
-    /** Plans the job, whose definition loads its files from {@code store}. */
-    public JobSubmission planJob(ObjectStore store) throws IOException {
+    public Map<String, String> parseArguments() {
         Map<String, String> allArguments = new LinkedHashMap<>();
         for (String argument : arguments) {
             String[] keyAndValue = argument.split("=", 2);
@@ -97,6 +82,12 @@ public final class SubmissionOptions {
         if (input != null && allArguments.put("input", input) != null) {
             throw new IllegalArgumentException("--input and --arg input=... exclude each other");
         }
+        return allArguments;
+    }
+
+    /** Plans the job, whose definition loads its files from {@code store}. */
+    public JobSubmission planJob(Path jar, String className, String output, ObjectStore store)
+            throws IOException {
         JobOptions options =
                 retentionOptions
                         .addOptions(limitOptions.createJobOptions())
@@ -108,7 +99,7 @@ public final class SubmissionOptions {
                         .setRecordTimeoutSeconds(convertTimeout("--record-timeout", recordTimeout))
                         .build();
         JobSubmission submission =
-                JobSubmission.planJob(jar, className, allArguments, output, options, store)
+                JobSubmission.planJob(jar, className, parseArguments(), output, options, store)
                         .withVerifyDeterminism(verifiesDeterminism);
         return name == null ? submission : submission.withName(name);
     }

@@ -31,9 +31,9 @@ class SubmissionOptionsTest {
     @ParameterizedTest
     @ValueSource(strings = {"echo \\\"\\\" \"b\" c", "echo \\\"\\\"\"b\"c", "echo \"a=b\" 'c'"})
     void keepsTheQuotesOfAnArgument(String script) throws IOException {
-        SubmissionOptions options =
+        JobJarOptions options =
                 CommandLine.populateCommand(
-                        new SubmissionOptions(),
+                        new JobJarOptions(),
                         createJar().toString(),
                         RangeJob.class.getName(),
                         "--output=" + directory.resolve("output"),

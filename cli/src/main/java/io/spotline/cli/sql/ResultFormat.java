@@ -1,0 +1,69 @@
+package io.spotline.cli.sql;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonPrimitive;
+import io.spotline.cli.display.Table;
+import io.spotline.sql.runtime.Formats;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** How the rows of a SELECT are printed. */
+public enum ResultFormat {
+    TABLE,
+    CSV,
+    /** One object per line. */
+    JSON;
+
+    public static ResultFormat parseName(String name) {
+        try {
+            return valueOf(name.toUpperCase(Locale.ROOT));
+        } catch (IllegalArgumentException exception) {
+            throw new IllegalArgumentException(
+                    "--format " + name + " must be table, csv or json", exception);
+        }
+    }
+
+    String formatRows(List<String> names, List<List<JsonElement>> rows, boolean hasHeader) {
+        if (this == TABLE) {
+            Table table = hasHeader ? new Table().addRow(names.toArray()) : new Table();
+            rows.forEach(
+                    row ->
+                            table.addRow(
+                                    row.stream()
+                                            .map(
+                                                    value ->
+                                                            Objects.requireNonNullElse(
+                                                                    getText(value), "NULL"))
+                                            .toArray()));
+            return table.formatTable();
+        }
+        StringBuilder text =
+                new StringBuilder(
+                        this == CSV && hasHeader ? Formats.formatCsvRow(names, ",") + "\n" : "");
+        for (List<JsonElement> row : rows) {
+            text.append(
+                            this == CSV
+                                    ? Formats.formatCsvRow(
+                                            row.stream().map(ResultFormat::getText).toList(), ",")
+                                    : formatObject(names, row))
+                    .append('\n');
+        }
+        return text.toString();
+    }
+
+    private static String formatObject(List<String> names, List<JsonElement> row) {
+        return IntStream.range(0, names.size())
+                .mapToObj(index -> new JsonPrimitive(names.get(index)) + ":" + row.get(index))
+                .collect(Collectors.joining(",", "{", "}"));
+    }
+
+    private static @Nullable String getText(JsonElement value) {
+        return value.isJsonNull()
+                ? null
+                : value.isJsonPrimitive() ? value.getAsString() : value.toString();
+    }
+}

@@ -1,0 +1,76 @@
+package io.spotline.sql;
+
+import io.spotline.sql.bind.ScriptBinder;
+import io.spotline.sql.codegen.JobGenerator;
+import io.spotline.sql.optimize.Optimizer;
+import io.spotline.sql.optimize.PlanPrinter;
+import io.spotline.sql.parse.Script;
+import io.spotline.sql.plan.Column;
+import io.spotline.sql.plan.Output;
+import io.spotline.sql.plan.QueryException;
+import io.spotline.sql.table.TableFunctions;
+import io.spotline.storage.object.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A script with its plans and its jar, which depend on the files' present statistics. */
+public final class CompiledScript {
+    public static final String JOB_CLASS_NAME = JobGenerator.JOB_CLASS_NAME;
+
+    /** The output with the rows of a SELECT, one JSON array per line. */
+    public static final String RESULT_NAME = Output.RESULT_NAME;
+
+    private final List<Output> outputs;
+    private final byte[] jar;
+
+    private CompiledScript(List<Output> outputs) throws IOException {
+        this.outputs = outputs;
+        jar = JobGenerator.generateJar(outputs);
+    }
+
+    /**
+     * Plans {@code text}, in which {@code $name} stands for one of the {@code parameters}.
+     *
+     * @param store holds the files that the script reads
+     * @throws io.spotline.sql.parse.SqlException for an invalid or unsupported statement
+     * @throws QueryException for a script that is refused as a whole
+     */
+    public static CompiledScript compileScript(
+            String text, Map<String, String> parameters, ObjectStore store) throws IOException {
+        try {
+            List<Output> outputs =
+                    ScriptBinder.bindScript(
+                            new Script(text), parameters, new TableFunctions(store));
+            if (outputs.isEmpty()) {
+                throw new QueryException("the script has no SELECT and no COPY");
+            }
+            return new CompiledScript(outputs.stream().map(Optimizer::optimizeOutput).toList());
+        } catch (StackOverflowError _) {
+            throw new QueryException("the script is nested too deeply");
+        }
+    }
+
+    public byte[] getJar() {
+        return jar.clone();
+    }
+
+    /** Returns the columns of the script's SELECT; none if it has COPY statements instead. */
+    public List<Column> getResultColumns() {
+        return outputs.getFirst().format() instanceof Output.Format.Result
+                ? outputs.getFirst().columns()
+                : List.of();
+    }
+
+    public String explainPlans() {
+        return outputs.stream()
+                .map(
+                        output ->
+                                "output "
+                                        + output.name()
+                                        + "\n"
+                                        + new PlanPrinter().formatPlan(output.plan()).indent(2))
+                .collect(Collectors.joining());
+    }
+}

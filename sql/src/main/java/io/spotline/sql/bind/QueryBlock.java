@@ -1,0 +1,154 @@
+package io.spotline.sql.bind;
+
+import io.spotline.sql.plan.Column;
+import io.spotline.sql.plan.Expression;
+import io.spotline.sql.plan.Operation;
+import io.spotline.sql.plan.Plan;
+import io.spotline.sql.plan.SortKey;
+import io.spotline.sql.plan.SqlType;
+import io.spotline.sql.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The growing plan of one SELECT. A subquery or a window function is <i>pending</i> until a clause
+ * needs its column, which decides whether it runs before or after the aggregation.
+ */
+final class QueryBlock {
+    /**
+     * @param plan a window over a placeholder, an aggregate without keys, or with a {@code mark}
+     *     the subquery of EXISTS
+     */
+    private record Pending(SqlNode node, Plan plan, @Nullable Column mark) {}
+
+    private final Context context;
+    private final Map<Column, Pending> pendingByColumn = new LinkedHashMap<>();
+    private final Plan placeholder = Plan.Range.createSingleRow();
+    private Plan plan;
+    // The plan before the pending columns of the current clause.
+    private Plan base;
+
+    QueryBlock(Context context, Plan plan) {
+        this.context = context;
+        this.plan = plan;
+        this.base = plan;
+    }
+
+    Plan getPlan() {
+        return plan;
+    }
+
+    void setPlan(Plan newPlan) {
+        plan = newPlan;
+        base = newPlan;
+    }
+
+    Column addExists(SqlNode node, Plan subquery) {
+        Column mark = new Column("exists", SqlType.Scalar.BOOLEAN);
+        pendingByColumn.put(mark, new Pending(node, subquery, mark));
+        return mark;
+    }
+
+    void addAggregate(SqlNode node, Plan.Aggregate subquery) {
+        Pending pending = new Pending(node, subquery, null);
+        subquery.getColumns().forEach(column -> pendingByColumn.put(column, pending));
+    }
+
+    void addWindow(SqlNode node, List<Expression> partition, List<SortKey> order, WindowCall call) {
+        pendingByColumn.put(
+                call.column(),
+                new Pending(
+                        node, new Plan.Window(placeholder, partition, order, List.of(call)), null));
+    }
+
+    boolean isWindowColumn(Column column) {
+        Pending pending = pendingByColumn.get(column);
+        return pending != null && isWindow(pending);
+    }
+
+    private static boolean isWindow(Pending pending) {
+        return pending.mark == null && pending.plan instanceof Plan.Window;
+    }
+
+    /** Returns the columns that {@code expression} needs, also through pending columns. */
+    Set<Column> findInputs(Expression expression) {
+        Set<Column> inputs = new LinkedHashSet<>();
+        for (Column column : expression.findColumns()) {
+            Pending pending = pendingByColumn.get(column);
+            if (pending == null) {
+                inputs.add(column);
+            } else {
+                pending.plan.findFreeColumns().forEach(free -> inputs.addAll(findInputs(free)));
+            }
+        }
+        return inputs;
+    }
+
+    void mapPendingExpressions(UnaryOperator<Expression> function) {
+        pendingByColumn.replaceAll(
+                (_, pending) ->
+                        new Pending(
+                                pending.node,
+                                pending.plan.mapAllExpressions(function),
+                                pending.mark));
+    }
+
+    /** Applies the conditions without pending columns first, which shrinks the domains. */
+    void addFilter(Expression condition) {
+        List<Expression> later = new ArrayList<>();
+        List<Expression> first = new ArrayList<>();
+        for (Expression conjunct : Operation.splitConjuncts(condition)) {
+            (conjunct.findColumns().stream().anyMatch(pendingByColumn::containsKey) ? later : first)
+                    .add(conjunct);
+        }
+        setPlan(plan.addFilter(first));
+        for (Expression conjunct : later) {
+            attachPending(List.of(conjunct));
+            plan = plan.addFilter(List.of(conjunct));
+        }
+    }
+
+    /** Adds the pending columns of {@code expressions} to the plan. */
+    void attachPending(Collection<? extends Expression> expressions) {
+        for (Expression expression : expressions) {
+            for (Column column : expression.findColumns()) {
+                Pending pending = pendingByColumn.remove(column);
+                if (pending != null) {
+                    attachPending(pending.plan.findFreeColumns());
+                    plan = context.bindAt(pending.node, () -> joinPending(pending));
+                }
+            }
+        }
+    }
+
+    private Plan joinPending(Pending pending) {
+        if (pending.mark != null) {
+            return Decorrelator.joinExists(plan, base, pending.plan, pending.mark);
+        } else if (pending.plan instanceof Plan.Aggregate aggregate) {
+            aggregate.getColumns().forEach(pendingByColumn::remove);
+            return Decorrelator.joinAggregate(plan, base, aggregate);
+        }
+        // One shuffle serves all functions of a window whose arguments are available.
+        Plan.Window window = (Plan.Window) pending.plan;
+        List<WindowCall> calls = new ArrayList<>(window.calls());
+        for (Pending other : pendingByColumn.values()) {
+            if (isWindow(other)
+                    && other.plan instanceof Plan.Window similar
+                    && similar.partition().equals(window.partition())
+                    && similar.order().equals(window.order())
+                    && plan.getColumns().containsAll(similar.findUsedColumns())) {
+                calls.addAll(similar.calls());
+            }
+        }
+        calls.forEach(call -> pendingByColumn.remove(call.column()));
+        return new Plan.Window(plan, window.partition(), window.order(), calls);
+    }
+}

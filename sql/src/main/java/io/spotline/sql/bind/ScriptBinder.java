@@ -1,0 +1,127 @@
+package io.spotline.sql.bind;
+
+import io.spotline.api.OutputOptions.Compression;
+import io.spotline.sql.parse.Script;
+import io.spotline.sql.parse.Statement;
+import io.spotline.sql.plan.Column;
+import io.spotline.sql.plan.Output;
+import io.spotline.sql.plan.Plan;
+import io.spotline.sql.plan.QueryException;
+import io.spotline.sql.plan.SqlType;
+import io.spotline.sql.runtime.Values;
+import io.spotline.sql.table.TableFunctions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.calcite.sql.SqlNode;
+
+/** Binds the statements of a script: views, and either one SELECT or any number of COPYs. */
+public final class ScriptBinder {
+    private final Context context;
+    private final List<Output> outputs = new ArrayList<>();
+    private Scope scope = Scope.EMPTY;
+    private boolean hasSelect;
+
+    private ScriptBinder(Context context) {
+        this.context = context;
+    }
+
+    /** Returns the outputs, whose plans are not optimized. */
+    public static List<Output> bindScript(
+            Script script, Map<String, String> parameters, TableFunctions tableFunctions) {
+        ScriptBinder binder = new ScriptBinder(new Context(script, parameters, tableFunctions));
+        for (Statement statement : script.getStatements()) {
+            binder.scope =
+                    binder.context.bindAt(statement.query(), () -> binder.bindStatement(statement));
+        }
+        return binder.outputs;
+    }
+
+    /** Returns the scope of the following statements. */
+    private Scope bindStatement(Statement statement) {
+        if (statement instanceof Statement.CreateView view) {
+            if (!view.replaces() && scope.findQuery(view.name()).isPresent()) {
+                throw new QueryException("the view \"%s\" already exists".formatted(view.name()));
+            }
+            return scope.withQuery(view.name(), view.columnNames(), view.query());
+        } else if (hasSelect || (statement instanceof Statement.Select && !outputs.isEmpty())) {
+            throw new QueryException("a script has either one SELECT, or COPY statements");
+        } else if (statement instanceof Statement.Copy copy) {
+            addOutput(
+                    copy.outputName().replaceFirst("\\.(parquet|csv|tsv|json)$", ""),
+                    bindFormat(copy),
+                    copy.query());
+            Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+            for (Column column : outputs.getLast().columns()) {
+                if (!names.add(column.getName())) {
+                    throw new QueryException(
+                            "the column \"%s\" occurs twice; add an alias".formatted(column));
+                }
+            }
+        } else {
+            hasSelect = true;
+            addOutput(Output.RESULT_NAME, new Output.Format.Result(), statement.query());
+        }
+        return scope;
+    }
+
+    private void addOutput(String name, Output.Format format, SqlNode query) {
+        Plan plan = new QueryBinder(context, scope).bindQuery(query).projectResult();
+        List<Column> columns = plan.getColumns();
+        if (columns.stream().anyMatch(column -> column.type() == SqlType.Scalar.INTERVAL)) {
+            throw new QueryException("an interval cannot be a result; add it to a date");
+        }
+        outputs.add(new Output(name, format, plan, columns));
+    }
+
+    private static Output.Format bindFormat(Statement.Copy copy) {
+        Map<String, String> options = new HashMap<>(copy.options());
+        String extension = copy.outputName().replaceFirst(".*\\.(csv|tsv|json)$|.+", "$1");
+        String name =
+                takeOption(options, "format", extension.isEmpty() ? "parquet" : extension)
+                        .toLowerCase(Locale.ROOT);
+        Output.Format format =
+                switch (name) {
+                    case "parquet" -> new Output.Format.Parquet();
+                    case "json" -> new Output.Format.Json(takeCompression(options));
+                    case "csv", "tsv" -> {
+                        String separator =
+                                takeOption(options, "delimiter", name.equals("csv") ? "," : "\t")
+                                        .replace("\\t", "\t");
+                        if (!separator.matches("[^\"\r\n]")) {
+                            throw new QueryException(
+                                    "DELIMITER must be one character, and no quote or line break");
+                        }
+                        yield new Output.Format.Csv(
+                                separator,
+                                Values.parseBoolean(takeOption(options, "header", "true")),
+                                takeCompression(options));
+                    }
+                    default -> throw new QueryException("FORMAT must be parquet, csv, tsv or json");
+                };
+        if (!options.isEmpty()) {
+            throw new QueryException(
+                    "the options %s are unsupported for %s".formatted(options.keySet(), name));
+        }
+        return format;
+    }
+
+    private static String takeOption(
+            Map<String, String> options, String name, String defaultValue) {
+        return Objects.requireNonNullElse(options.remove(name), defaultValue);
+    }
+
+    private static Compression takeCompression(Map<String, String> options) {
+        try {
+            return Compression.valueOf(
+                    takeOption(options, "compression", "none").toUpperCase(Locale.ROOT));
+        } catch (IllegalArgumentException _) {
+            throw new QueryException("COMPRESSION must be none, gzip, bgzf or zstd");
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.spotline.sql.bind;
+
+import static io.spotline.sql.plan.SqlType.Scalar.BOOLEAN;
+
+import io.spotline.sql.function.AggregateFunctions;
+import io.spotline.sql.plan.Assignment;
+import io.spotline.sql.plan.Call;
+import io.spotline.sql.plan.Expression;
+import io.spotline.sql.plan.Fold;
+import io.spotline.sql.plan.Literal;
+import io.spotline.sql.plan.Operation;
+import io.spotline.sql.plan.Operator;
+import io.spotline.sql.plan.Plan;
+import io.spotline.sql.plan.QueryException;
+import io.spotline.sql.runtime.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.calcite.sql.SqlNode;
+
+/** Binds a subquery inside an expression, as pending columns of the enclosing block. */
+record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
+    Expression bindExists() {
+        return outer.block().addExists(query, bindQuery().plan());
+    }
+
+    Expression bindScalar() {
+        Relation relation = bindQuery().projectFields("", List.of());
+        if (relation.fields().size() != 1) {
+            throw new QueryException("a subquery that is used as a value must have one column");
+        }
+        Expression result = relation.fields().getFirst().value();
+        Expression value = result;
+        Plan plan = relation.plan();
+        while (plan instanceof Plan.Project project) {
+            value = value.substitute(Assignment.indexValues(project.assignments()));
+            plan = project.input();
+        }
+        if (plan instanceof Plan.Aggregate aggregate && aggregate.keys().isEmpty()) {
+            outer.block().addAggregate(query, aggregate);
+            return value;
+        }
+        return aggregateRows(
+                relation.plan(),
+                functions ->
+                        Aggregation.filterState(
+                                functions.createCall("any_value", List.of(result), false),
+                                Call.create(
+                                        Values.class,
+                                        "checkSingleRow",
+                                        BOOLEAN,
+                                        functions.createCall(
+                                                "count", List.of(Literal.TRUE), false))));
+    }
+
+    /** Binds {@code row operator ANY (query)}; unless it {@code distinguishesNull}, as EXISTS. */
+    Expression bindAny(Operator operator, List<Expression> row, boolean distinguishesNull) {
+        Relation relation = bindQuery();
+        Expression comparison =
+                ExpressionBinder.compareRows(operator, row, Field.listValues(relation.fields()));
+        Expression hasMatch =
+                outer.block().addExists(query, relation.plan().addFilter(List.of(comparison)));
+        if (!distinguishesNull) {
+            return hasMatch;
+        }
+        Relation again = bindQuery();
+        Expression mayMatch;
+        if (row.size() == 1) {
+            Expression isNull = Operation.createIsNull(again.fields().getFirst().value());
+            // Null without rows, which gives false.
+            Expression hasNull =
+                    aggregateRows(
+                            again.plan(),
+                            functions -> functions.createCall("bool_or", List.of(isNull), false));
+            mayMatch =
+                    Operation.createAnd(
+                            List.of(
+                                    Operation.createIsNotNull(hasNull),
+                                    Operation.createOr(
+                                            List.of(
+                                                    hasNull,
+                                                    Operation.createIsNull(row.getFirst())))));
+        } else {
+            Expression isUnknown =
+                    Operation.createIsNull(
+                            ExpressionBinder.compareRows(
+                                    operator, row, Field.listValues(again.fields())));
+            mayMatch = outer.block().addExists(query, again.plan().addFilter(List.of(isUnknown)));
+        }
+        return Operation.createOr(
+                List.of(
+                        hasMatch,
+                        Operation.createAnd(List.of(mayMatch, Literal.createNull(BOOLEAN)))));
+    }
+
+    private Relation bindQuery() {
+        return new QueryBinder(outer.context(), outer.scope()).bindQuery(query);
+    }
+
+    private Expression aggregateRows(
+            Plan rows, Function<AggregateFunctions, Expression> createResult) {
+        List<Fold> folds = new ArrayList<>();
+        Expression result = createResult.apply(AggregateFunctions.collectInto(folds));
+        outer.block().addAggregate(query, new Plan.Aggregate(rows, List.of(), folds));
+        return result;
+    }
+}

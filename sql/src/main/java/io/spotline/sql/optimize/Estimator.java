@@ -1,0 +1,273 @@
+package io.spotline.sql.optimize;
+
+import io.spotline.sql.plan.Assignment;
+import io.spotline.sql.plan.Column;
+import io.spotline.sql.plan.Expression;
+import io.spotline.sql.plan.Literal;
+import io.spotline.sql.plan.Operation;
+import io.spotline.sql.plan.Operator;
+import io.spotline.sql.plan.Plan;
+import io.spotline.sql.plan.Table;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Estimates the rows of plans, assuming independent columns and joins along foreign keys. */
+public final class Estimator {
+    private static final double DEFAULT_SELECTIVITY = 0.25;
+    private static final double EQUALITY_SELECTIVITY = 0.05;
+    private static final double ELEMENTS_PER_LIST = 5;
+    private static final double MAX_BROADCAST_ROW_COUNT = 1_000_000;
+    // A table of this size is broadcast even to fewer rows.
+    private static final double SMALL_ROW_COUNT = 10_000;
+
+    /**
+     * The values of a column in its table, before any filter.
+     *
+     * @param distinctCount the table's row count, if unknown
+     * @param min NaN if unknown
+     */
+    record Domain(
+            double distinctCount,
+            boolean isCountKnown,
+            double tableRowCount,
+            double min,
+            double max) {}
+
+    record Estimate(double rowCount, Map<Column, Domain> domains) {
+        Estimate {
+            rowCount = Math.max(1, rowCount);
+        }
+
+        /** A computed value is assumed to be as diverse as its only column. */
+        Domain getDomain(Expression value) {
+            Set<Column> columns = value.findColumns();
+            Domain domain = columns.size() == 1 ? domains.get(columns.iterator().next()) : null;
+            if (domain == null) {
+                return new Domain(
+                        columns.isEmpty() ? 1 : rowCount, false, rowCount, Double.NaN, Double.NaN);
+            }
+            return value instanceof Column
+                    ? domain
+                    : new Domain(
+                            domain.distinctCount,
+                            false,
+                            domain.tableRowCount,
+                            Double.NaN,
+                            Double.NaN);
+        }
+    }
+
+    private final IdentityHashMap<Plan, Estimate> estimates = new IdentityHashMap<>();
+
+    public double estimateRowCount(Plan plan) {
+        return getEstimate(plan).rowCount;
+    }
+
+    /** Returns whether every worker should load the right side. A wrong guess costs only time. */
+    public boolean prefersBroadcast(Plan.Join join) {
+        double rightCount = estimateRowCount(join.right());
+        return join.kind() != Plan.JoinKind.FULL
+                && (JoinCondition.analyzeJoin(join).keys().isEmpty()
+                        || rightCount
+                                <= Math.clamp(
+                                        estimateRowCount(join.left()),
+                                        SMALL_ROW_COUNT,
+                                        MAX_BROADCAST_ROW_COUNT));
+    }
+
+    Estimate getEstimate(Plan plan) {
+        Estimate estimate = estimates.get(plan);
+        if (estimate == null) {
+            estimate = computeEstimate(plan);
+            estimates.put(plan, estimate);
+        }
+        return estimate;
+    }
+
+    private Estimate computeEstimate(Plan plan) {
+        List<Estimate> inputs = plan.getInputs().stream().map(this::getEstimate).toList();
+        return switch (plan) {
+            case Plan.Scan scan -> estimateScan(scan);
+            case Plan.Range range -> new Estimate((double) range.count(), Map.of());
+            case Plan.Filter filter -> {
+                Estimate result =
+                        new Estimate(
+                                inputs.getFirst().rowCount,
+                                new HashMap<>(inputs.getFirst().domains));
+                yield new Estimate(
+                        result.rowCount * estimateSelectivity(filter.condition(), result),
+                        result.domains);
+            }
+            case Plan.Project project ->
+                    new Estimate(
+                            inputs.getFirst().rowCount,
+                            mapDomains(project.assignments(), inputs.getFirst()));
+            case Plan.Aggregate aggregate -> {
+                Estimate input = inputs.getFirst();
+                double groupCount =
+                        countCombinations(
+                                Assignment.listValues(aggregate.keys()), input, Double.MAX_VALUE);
+                yield new Estimate(
+                        Math.min(groupCount, input.rowCount), mapDomains(aggregate.keys(), input));
+            }
+            case Plan.Expand expand ->
+                    new Estimate(inputs.getFirst().rowCount * expand.rows().size(), Map.of());
+            case Plan.Unnest _ ->
+                    new Estimate(
+                            inputs.getFirst().rowCount * ELEMENTS_PER_LIST,
+                            inputs.getFirst().domains);
+            case Plan.Window _ -> inputs.getFirst();
+            case Plan.Sort sort ->
+                    new Estimate(
+                            Math.min(inputs.getFirst().rowCount, (double) sort.count()),
+                            inputs.getFirst().domains);
+            case Plan.Union union -> {
+                Map<Column, Domain> domains = new HashMap<>();
+                union.columns()
+                        .forEach(
+                                column ->
+                                        domains.put(
+                                                column,
+                                                inputs.getFirst()
+                                                        .getDomain(
+                                                                union.branches()
+                                                                        .getFirst()
+                                                                        .values()
+                                                                        .get(domains.size()))));
+                yield new Estimate(inputs.stream().mapToDouble(Estimate::rowCount).sum(), domains);
+            }
+            case Plan.Join join -> estimateJoin(join, inputs.getFirst(), inputs.getLast());
+        };
+    }
+
+    private static Estimate estimateScan(Plan.Scan scan) {
+        double rowCount = Math.max(1, scan.table().rowCount());
+        Map<Column, Domain> domains = new HashMap<>();
+        for (Column column : scan.columns()) {
+            Table.StoredColumn stored = scan.table().getColumn(column);
+            domains.put(
+                    column,
+                    new Domain(
+                            Math.clamp(stored.distinctCount().orElse(rowCount), 1, rowCount),
+                            stored.distinctCount().isPresent(),
+                            rowCount,
+                            stored.min().orElse(Double.NaN),
+                            stored.max().orElse(Double.NaN)));
+        }
+        return new Estimate(rowCount, domains);
+    }
+
+    private static Map<Column, Domain> mapDomains(List<Assignment> assignments, Estimate input) {
+        Map<Column, Domain> domains = new HashMap<>();
+        assignments.forEach(
+                assignment ->
+                        domains.put(assignment.column(), input.getDomain(assignment.value())));
+        return domains;
+    }
+
+    private static double countCombinations(List<Expression> values, Estimate input, double limit) {
+        double count = 1;
+        for (Expression value : values) {
+            count = Math.min(limit, count * input.getDomain(value).distinctCount);
+        }
+        return count;
+    }
+
+    private static Estimate estimateJoin(Plan.Join join, Estimate left, Estimate right) {
+        Map<Column, Domain> domains = new HashMap<>(left.domains);
+        domains.putAll(right.domains);
+        double matchCount = countMatches(JoinCondition.analyzeJoin(join), left, right);
+        return new Estimate(
+                switch (join.kind()) {
+                    case INNER -> matchCount;
+                    case LEFT -> Math.max(matchCount, left.rowCount);
+                    case FULL -> Math.max(matchCount, left.rowCount + right.rowCount);
+                    case SEMI -> Math.min(matchCount, left.rowCount);
+                    case ANTI -> left.rowCount / 2;
+                    case MARK -> left.rowCount;
+                },
+                domains);
+    }
+
+    /** The side with fewer distinct keys is taken for the one that the other refers to. */
+    static double countMatches(JoinCondition condition, Estimate left, Estimate right) {
+        double keyCount =
+                Math.min(
+                        countKeys(
+                                condition.keys().stream().map(JoinCondition.Term::left).toList(),
+                                left),
+                        countKeys(
+                                condition.keys().stream().map(JoinCondition.Term::right).toList(),
+                                right));
+        double count =
+                left.rowCount
+                        * right.rowCount
+                        / keyCount
+                        * StrictMath.pow(
+                                DEFAULT_SELECTIVITY, Math.min(2, condition.residual().size()));
+        return condition.overlap().isPresent() ? Math.max(left.rowCount, right.rowCount) : count;
+    }
+
+    private static double countKeys(List<Expression> keys, Estimate side) {
+        double limit =
+                keys.stream().mapToDouble(key -> side.getDomain(key).tableRowCount).max().orElse(1);
+        return countCombinations(keys, side, limit);
+    }
+
+    /** Narrows the bounds in {@code input}, so that the two ends of a range are not independent. */
+    private static double estimateSelectivity(Expression condition, Estimate input) {
+        if (!(condition instanceof Operation(Operator operator, List<Expression> operands, _))) {
+            return DEFAULT_SELECTIVITY;
+        }
+        Domain domain = input.getDomain(operands.getFirst());
+        double equalShare = domain.isCountKnown ? 1 / domain.distinctCount : EQUALITY_SELECTIVITY;
+        return switch (operator) {
+            case AND ->
+                    operands.stream()
+                            .mapToDouble(operand -> estimateSelectivity(operand, input))
+                            .reduce(1, (a, b) -> a * b);
+            case OR ->
+                    Math.min(
+                            1,
+                            operands.stream()
+                                    .mapToDouble(operand -> estimateSeparately(operand, input))
+                                    .sum());
+            case NOT ->
+                    Math.max(
+                            EQUALITY_SELECTIVITY,
+                            1 - estimateSeparately(operands.getFirst(), input));
+            case IS_NULL -> EQUALITY_SELECTIVITY;
+            case IN -> Math.min(1, (operands.size() - 1) * equalShare);
+            case EQUAL, NOT_DISTINCT ->
+                    operands.getLast() instanceof Literal ? equalShare : EQUALITY_SELECTIVITY;
+            case NOT_EQUAL -> 1 - Math.min(equalShare, 0.5);
+            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> {
+                if (!(operands.getFirst() instanceof Column column
+                        && operands.getLast() instanceof Literal(Number bound, _)
+                        && domain.min <= domain.max)) {
+                    yield 2 * DEFAULT_SELECTIVITY;
+                }
+                boolean isUpper = operator == Operator.LESS || operator == Operator.LESS_OR_EQUAL;
+                double limit = Math.clamp(bound.doubleValue(), domain.min, domain.max);
+                Domain narrowed =
+                        new Domain(
+                                domain.distinctCount,
+                                domain.isCountKnown,
+                                domain.tableRowCount,
+                                isUpper ? domain.min : limit,
+                                isUpper ? limit : domain.max);
+                input.domains.put(column, narrowed);
+                yield (narrowed.max - narrowed.min + 1) / (domain.max - domain.min + 1);
+            }
+            default -> DEFAULT_SELECTIVITY;
+        };
+    }
+
+    private static double estimateSeparately(Expression condition, Estimate input) {
+        return estimateSelectivity(
+                condition, new Estimate(input.rowCount, new HashMap<>(input.domains)));
+    }
+}

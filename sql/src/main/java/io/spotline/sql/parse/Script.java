@@ -1,0 +1,236 @@
+package io.spotline.sql.parse;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.apache.calcite.avatica.util.Casing;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
+import org.apache.calcite.sql.validate.SqlConformanceEnum;
+
+/**
+ * The statements of a script, with the positions of their nodes. Calcite gets each query with three
+ * of PostgreSQL's forms respelled:
+ *
+ * <ul>
+ *   <li>{@code x::type} as {@code x[CAST($cast AS type)]}, because Babel would cast all of {@code a
+ *       + b::int};
+ *   <li>{@code INTERVAL '1 day'} as a cast;
+ *   <li>{@code $name} as {@code ?}.
+ * </ul>
+ */
+public final class Script {
+    /** The operand of the cast that stands for {@code ::}. */
+    public static final String CAST_MARKER = "$cast";
+
+    private static final Pattern LINE_END = Pattern.compile("\\r\\n?|\\n");
+    private static final Set<String> TYPE_SUFFIXES = Set.of("precision", "varying");
+    private static final SqlParser.Config CONFIG =
+            SqlParser.config()
+                    .withParserFactory(SqlBabelParserImpl.FACTORY)
+                    .withUnquotedCasing(Casing.UNCHANGED)
+                    .withIdentifierMaxLength(1000)
+                    .withConformance(SqlConformanceEnum.BABEL);
+
+    private final String text;
+    private final List<Token> tokens;
+    private final List<Statement> statements = new ArrayList<>();
+    // Each token that Calcite gets starts a line, counted over the whole script.
+    private final TreeMap<Integer, Token> tokensByLine = new TreeMap<>();
+    private int lineCount;
+    private int tokenIndex;
+
+    /** Throws {@link SqlException} for a syntax error. */
+    public Script(String text) {
+        this.text = text;
+        tokens = Token.splitScript(text, this::createError);
+        tokens.add(new Token(";", text.stripTrailing().length()));
+        while (tokenIndex < tokens.size()) {
+            if (!acceptText(";")) {
+                statements.add(parseStatement());
+                expectText(";");
+            }
+        }
+    }
+
+    public List<Statement> getStatements() {
+        return statements;
+    }
+
+    /** Returns the name, without its {@code $}, of the parameter that {@code node} stands for. */
+    public String getParameterName(SqlNode node) {
+        return findToken(node.getParserPosition()).text().substring(1);
+    }
+
+    public SqlException createError(SqlNode node, String message) {
+        return createError(findToken(node.getParserPosition()).offset(), message);
+    }
+
+    private Token findToken(SqlParserPos position) {
+        return Objects.requireNonNullElse(
+                        tokensByLine.floorEntry(position.getLineNum()), tokensByLine.firstEntry())
+                .getValue();
+    }
+
+    private SqlException createError(int offset, String message) {
+        List<MatchResult> lineEnds = LINE_END.matcher(text).region(0, offset).results().toList();
+        int lineStart = lineEnds.isEmpty() ? 0 : lineEnds.getLast().end();
+        return new SqlException(
+                "line %d, column %d: %s"
+                        .formatted(
+                                lineEnds.size() + 1,
+                                text.codePointCount(lineStart, offset) + 1,
+                                message));
+    }
+
+    private Statement parseStatement() {
+        if (acceptText("create")) {
+            boolean replaces = acceptText("or");
+            if (replaces) {
+                expectText("replace");
+            }
+            if (!acceptText("temporary")) {
+                acceptText("temp");
+            }
+            expectText("view");
+            String name = expectToken(Token::isName, "a name").unquoteText();
+            List<String> columnNames = new ArrayList<>();
+            parseOptionalList(
+                    () -> columnNames.add(expectToken(Token::isName, "a name").unquoteText()));
+            expectText("as");
+            return new Statement.CreateView(name, columnNames, replaces, parseQuery(false));
+        } else if (acceptText("copy")) {
+            return parseCopy();
+        }
+        return new Statement.Select(parseQuery(false));
+    }
+
+    private Statement parseCopy() {
+        expectText("(");
+        SqlNode query = parseQuery(true);
+        expectText(")");
+        expectText("to");
+        String outputName = expectToken(Token::isString, "a quoted output name").unquoteText();
+        Map<String, String> options = new LinkedHashMap<>();
+        acceptText("with");
+        parseOptionalList(
+                () -> {
+                    Token name = expectToken(Token::isName, "an option");
+                    boolean hasValue =
+                            !peekToken().matchesText(",") && !peekToken().matchesText(")");
+                    String value =
+                            hasValue
+                                    ? expectToken(
+                                                    token -> token.isName() || token.isString(),
+                                                    "a value")
+                                            .unquoteText()
+                                    : "true";
+                    if (options.put(name.text().toLowerCase(Locale.ROOT), value) != null) {
+                        throw createError(
+                                name.offset(), "the option " + name.text() + " is repeated");
+                    }
+                });
+        return new Statement.Copy(query, outputName, options);
+    }
+
+    private void parseOptionalList(Runnable parseItem) {
+        if (acceptText("(")) {
+            do {
+                parseItem.run();
+            } while (acceptText(","));
+            expectText(")");
+        }
+    }
+
+    /** Parses up to a semicolon or, if {@code isParenthesized}, an unmatched parenthesis. */
+    private SqlNode parseQuery(boolean isParenthesized) {
+        StringBuilder query = new StringBuilder("\n".repeat(lineCount));
+        int castDepth = -1;
+        for (int depth = 0;
+                !peekToken().matchesText(";")
+                        && !(isParenthesized && depth == 0 && peekToken().matchesText(")")); ) {
+            Token token = tokens.get(tokenIndex++);
+            String spelling = token.text();
+            depth += token.matchesText("(") ? 1 : token.matchesText(")") ? -1 : 0;
+            if (token.matchesText("?")) {
+                throw createError(token.offset(), "write a parameter as $name");
+            } else if (spelling.startsWith("$")) {
+                spelling = "?";
+            } else if (token.matchesText("interval")
+                    && peekToken().isString()
+                    && peekToken().text().matches("(?s).*[A-Za-z].*")) {
+                spelling = "CAST(" + tokens.get(tokenIndex++).text() + " AS \"interval\")";
+            } else if (token.matchesText("::")) {
+                spelling = "[CAST(" + CAST_MARKER + " AS";
+                castDepth = depth;
+            } else if (castDepth == depth
+                    && !peekToken().matchesText("(")
+                    && !TYPE_SUFFIXES.contains(peekToken().text().toLowerCase(Locale.ROOT))) {
+                spelling += ")]";
+                castDepth = -1;
+            }
+            tokensByLine.put(lineCount + 1, token);
+            lineCount += 1 + (int) LINE_END.matcher(spelling).results().count();
+            query.append(spelling).append('\n');
+        }
+        if (query.toString().isBlank()) {
+            throw createSyntaxError(peekToken(), "a query");
+        }
+        try {
+            return SqlParser.create(query.toString(), CONFIG).parseStmt();
+        } catch (SqlParseException exception) {
+            if (exception.getCause() instanceof StackOverflowError error) {
+                throw error;
+            }
+            String cause = String.valueOf(exception.getMessage()).lines().findFirst().orElse("");
+            Token token =
+                    findToken(Objects.requireNonNullElse(exception.getPos(), SqlParserPos.ZERO));
+            if (cause.startsWith("Encountered \"<EOF>\"")) {
+                throw createError(peekToken().offset(), "the query is incomplete");
+            }
+            boolean isGeneric = cause.contains(" at line ");
+            throw createError(
+                    token.offset(),
+                    "syntax error near %.80s%s"
+                            .formatted(token.text(), isGeneric ? "" : ": " + cause));
+        }
+    }
+
+    private Token peekToken() {
+        return tokens.get(tokenIndex);
+    }
+
+    private boolean acceptText(String expected) {
+        boolean matches = peekToken().matchesText(expected);
+        tokenIndex += matches ? 1 : 0;
+        return matches;
+    }
+
+    private void expectText(String expected) {
+        expectToken(token -> token.matchesText(expected), expected.toUpperCase(Locale.ROOT));
+    }
+
+    private Token expectToken(Predicate<Token> isExpected, String description) {
+        if (!isExpected.test(peekToken())) {
+            throw createSyntaxError(peekToken(), description);
+        }
+        return tokens.get(tokenIndex++);
+    }
+
+    private SqlException createSyntaxError(Token token, String expected) {
+        return createError(
+                token.offset(),
+                "syntax error at %.80s; expected %s".formatted(token.text(), expected));
+    }
+}

@@ -1,0 +1,56 @@
+package io.spotline.sql.plan;
+
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.Set;
+
+/** Files with the schema and statistics that they had when the query was planned. */
+public record Table(String glob, Format format, List<StoredColumn> columns, double rowCount) {
+    public sealed interface Format {
+        record Parquet() implements Format {}
+
+        /** Without a header, every column must be read. */
+        record Csv(String separator, boolean hasHeader, String nullMarker) implements Format {}
+
+        /**
+         * Has one column, the record that a method of the runtime reads.
+         *
+         * @param arguments the method's arguments after the pipeline, the glob and the regions
+         * @param indexedContigs the contigs that every file has an index for
+         */
+        record Sequencing(String methodName, List<Object> arguments, Set<String> indexedContigs)
+                implements Format {}
+    }
+
+    /**
+     * A column as the format reads it.
+     *
+     * @param distinctCount an estimate, if the files allow one
+     * @param min of the values in generated code, if those are integers
+     */
+    public record StoredColumn(
+            String name,
+            SqlType type,
+            boolean isNullable,
+            OptionalDouble distinctCount,
+            OptionalDouble min,
+            OptionalDouble max) {
+        public StoredColumn(String name, SqlType type, boolean isNullable) {
+            this(
+                    name,
+                    type,
+                    isNullable,
+                    OptionalDouble.empty(),
+                    OptionalDouble.empty(),
+                    OptionalDouble.empty());
+        }
+    }
+
+    /** Returns the stored column of a {@link Plan.Scan}'s {@code column}. */
+    public StoredColumn getColumn(Column column) {
+        return columns.stream()
+                .filter(stored -> stored.name.equals(column.getName()))
+                .findFirst()
+                .orElseThrow();
+    }
+}

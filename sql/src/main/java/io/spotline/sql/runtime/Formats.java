@@ -1,0 +1,107 @@
+package io.spotline.sql.runtime;
+
+import io.spotline.api.ColumnName;
+import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** Converts values of external types to text. */
+public final class Formats {
+    private static final int MIN_PLAIN_EXPONENT = -4;
+    private static final int MAX_PLAIN_EXPONENT = 14;
+
+    private Formats() {}
+
+    /** Lists and structs become JSON. */
+    public static String formatValue(Object value) {
+        return switch (value) {
+            case String text -> text;
+            case BigDecimal number -> number.toPlainString();
+            case Double _, Float _ -> formatFloatingPoint((Number) value);
+            case Instant time -> Dates.formatInstant(time);
+            case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
+            case List<?> _, Record _ -> formatJson(value);
+            default -> value.toString();
+        };
+    }
+
+    private static String formatFloatingPoint(Number number) {
+        if (!Double.isFinite(number.doubleValue())) {
+            return number.toString();
+        }
+        BigDecimal value = new BigDecimal(number.toString()).stripTrailingZeros();
+        int exponent = value.precision() - value.scale() - 1;
+        return exponent >= MIN_PLAIN_EXPONENT && exponent <= MAX_PLAIN_EXPONENT
+                ? value.toPlainString()
+                : "%se%+03d"
+                        .formatted(value.movePointLeft(exponent).stripTrailingZeros(), exponent);
+    }
+
+    /** Null is an empty field, and the empty string is quoted. */
+    public static String formatCsvRow(List<?> values, String separator) {
+        StringJoiner row = new StringJoiner(separator);
+        for (Object value : values) {
+            String text = value == null ? "" : formatValue(value);
+            boolean needsQuotes =
+                    (value != null && text.isEmpty())
+                            || text.contains(separator)
+                            || text.chars()
+                                    .anyMatch(code -> code == '"' || code == '\n' || code == '\r');
+            row.add(needsQuotes ? '"' + text.replace("\"", "\"\"") + '"' : text);
+        }
+        return row.toString();
+    }
+
+    public static String formatJsonArray(List<?> values) {
+        return formatJson(values);
+    }
+
+    public static String formatJsonObject(List<?> names, List<?> values) {
+        StringJoiner object = new StringJoiner(",", "{", "}");
+        for (int index = 0; index < names.size(); index++) {
+            object.add(formatJson(names.get(index)) + ":" + formatJson(values.get(index)));
+        }
+        return object.toString();
+    }
+
+    private static String formatJson(@Nullable Object value) {
+        return switch (value) {
+            case null -> "null";
+            case Boolean _, BigDecimal _ -> formatValue(value);
+            case Number number when Double.isFinite(number.doubleValue()) -> formatValue(number);
+            case List<?> list -> {
+                StringJoiner array = new StringJoiner(",", "[", "]");
+                list.forEach(item -> array.add(formatJson(item)));
+                yield array.toString();
+            }
+            case Record struct ->
+                    formatJsonObject(
+                            List.of(struct.getClass().getRecordComponents()).stream()
+                                    .map(Formats::getFieldName)
+                                    .toList(),
+                            Values.listFields(struct));
+            default -> quoteJson(formatValue(value));
+        };
+    }
+
+    private static String getFieldName(RecordComponent component) {
+        return component.getAnnotation(ColumnName.class).value();
+    }
+
+    private static String quoteJson(String text) {
+        StringBuilder result = new StringBuilder("\"");
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character < ' ') {
+                result.append("\\u").append(HexFormat.of().toHexDigits(character));
+            } else {
+                result.append(character == '"' || character == '\\' ? "\\" : "").append(character);
+            }
+        }
+        return result.append('"').toString();
+    }
+}

@@ -1,0 +1,144 @@
+package io.spotline.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spotline.sql.parse.SqlException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class DialectTest {
+    private static QueryChecker checker;
+
+    @BeforeAll
+    static void createTables(@TempDir Path directory) throws Exception {
+        checker = new QueryChecker(directory);
+        SmallTables.createTables(checker);
+    }
+
+    @AfterAll
+    static void closeChecker() throws Exception {
+        checker.close();
+    }
+
+    static Stream<String> listQueries() throws Exception {
+        return BenchmarkTables.loadResource("/duckdb-queries.sql")
+                .lines()
+                .filter(line -> !line.startsWith("--"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listQueries")
+    void agreesWithDuckDb(String query) throws Exception {
+        checker.assertSameRows(query);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiterString = " => ",
+            quoteCharacter = '`',
+            textBlock =
+                    """
+                    SELECT 0.3 / 0.1, round(1.005::DOUBLE, 2), 2.5::INT, 2.5::DOUBLE::INT => [3,1.01,3,2]
+                    SELECT 1e15, 1e14, 1e-5, 'NaN'::DOUBLE > 1e308, 1.0::DOUBLE::TEXT => [1e+15,100000000000000,1e-05,true,"1"]
+                    SELECT sum(x) FROM (VALUES (9223372036854775807), (9223372036854775807)) v(x) => [18446744073709551614]
+                    SELECT x * x FROM (VALUES (99999999999999999999.5)) v(x) => [9999999999999999999900000000000000000000.25]
+                    SELECT 'a%' LIKE 'a\\%', 'abc' ~ 'b', 1.5 = '1.54', regexp_extract('ab', 'c') => [true,true,false,null]
+                    SELECT 1 = ANY(ARRAY[2, NULL]), 2 = ANY(ARRAY[2, NULL]), 3 <> ALL(ARRAY[2]) => [null,true,true]
+                    SELECT (1, 2) IN (SELECT 1, NULL::INT), (1, 2) NOT IN (SELECT 3, NULL::INT) => [null,true]
+                    SELECT CASE WHEN c < 9 THEN 1 ELSE 1 / 0 END /* a /* nested */ comment */ FROM t1 LIMIT 1 => [1]
+                    SELECT first_value(x) IGNORE NULLS OVER () FROM (VALUES (NULL), (4)) v(x) LIMIT 1 => [4]
+                    SELECT * FROM (SELECT 1 a, 2 b) x JOIN (SELECT 3 c, 2 b) y USING (b) => [2,1,3]
+                    SELECT abs('2'), abs(-3), abs(-4000000000), abs(-0.5::REAL), -(1.5), 1 + '2' => [2,3,4000000000,0.5,-1.5,3]
+                    """)
+    void followsPostgresql(String query, String expectedRow) throws Exception {
+        assertThat(checker.queryLines(query)).containsExactly(expectedRow);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiterString = " => ",
+            quoteCharacter = '`',
+            textBlock =
+                    """
+                    SELECT c + 2147483647 FROM t1 => out of range for INTEGER
+                    SELECT b * b FROM t1 => out of range for BIGINT
+                    SELECT abs(-2147483648) => out of range for INTEGER
+                    SELECT d::DECIMAL(6, 2) FROM t1 => 99999.99 is out of range for DECIMAL(6, 2)
+                    SELECT 1 / f FROM t1 => division by zero
+                    SELECT s::INT FROM t1 => is not an integer
+                    SELECT (SELECT a FROM t2 WHERE t2.c = t1.c) FROM t1 => a subquery that is used as a value returned
+                    """)
+    void failsInsteadOfGivingAWrongValue(String query, String message) {
+        assertThatThrownBy(() -> checker.queryLines(query)).hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiterString = " => ",
+            quoteCharacter = '`',
+            textBlock =
+                    """
+                    SELECT random() => 8: random would differ
+                    SELECT 1, current_date => 11: current_date would differ
+                    SELECT a::INT, missing FROM t1 => 16: the column "missing" does not exist
+                    SELECT a FROM t1, t2 => 8: the column "a" is ambiguous
+                    SELECT a, b FROM t1 GROUP BY a => 11: the column "b" must be in GROUP BY
+                    SELECT (SELECT b FROM t0 WHERE t0.c = t1.c) FROM t1 GROUP BY a => the column "c" must be in GROUP BY
+                    SELECT 1 FROM t1 WHERE sum(a) > 0 => 24: the aggregate sum is not allowed here
+                    SELECT (SELECT sum(t1.a) FROM t2) FROM t1 => 16: an aggregate of only an outer query
+                    SELECT s + 1 FROM t1 => 8: cannot add VARCHAR and INTEGER
+                    SELECT 1 FROM t1 WHERE day = '2024-02-30' => 24: '2024-02-30' is not a date
+                    SELECT 2 ^ 3 => ^ is unsupported
+                    SELECT 0x10 => 8: 0x
+                    SELECT 1_000 => 8: 1_
+                    SELECT * FROM t1 TABLESAMPLE BERNOULLI(10) => TABLESAMPLE is unsupported
+                    WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r => WITH RECURSIVE is unsupported
+                    SELECT sum(a) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE TIES) FROM t1 => EXCLUDE in a frame
+                    SELECT 1 FROM t1 WHERE a = = 2 => 26: syntax error near =
+                    SELECT 'a => 8: the quoted text does not end
+                    SELECT $day => 8: the parameter $day has no value
+                    SELECT * FROM read_parquet('ROOT/none*') => 15: no file matches
+                    DELETE FROM t1 => 1: DELETE is unsupported
+                    SELECT 1; SELECT 2 => 11: a script has either one SELECT
+                    """)
+    void refusesWithThePosition(String query, String message) {
+        assertThatThrownBy(() -> checker.queryLines(query))
+                .isInstanceOf(SqlException.class)
+                .hasMessageStartingWith("line 2, column ")
+                .hasMessageContaining(message);
+    }
+
+    @Test
+    void treatsParametersAndNamesAsData() throws Exception {
+        String text = "'; DROP \"x\" */ \\u0022 \n$n";
+        CompiledScript script =
+                checker.compileScript(
+                        "SELECT $text AS \"a/b;<init>\", id FROM t1 WHERE id >= $n ORDER BY id LIMIT $n",
+                        Map.of("text", text, "n", "1"));
+
+        assertThat(script.getResultColumns().getFirst().getName()).isEqualTo("a/b;<init>");
+        assertThat(checker.queryLines(script, QueryChecker.DEFAULT_OPTIONS))
+                .containsExactly("[\"'; DROP \\\"x\\\" */ \\\\u0022 \\u000a$n\",1]");
+    }
+
+    @Test
+    void acceptsLongLists() throws Exception {
+        String values =
+                IntStream.range(0, 10_000)
+                        .mapToObj(index -> "" + 3 * index)
+                        .collect(Collectors.joining(", "));
+
+        checker.assertSameRows("SELECT id FROM t1 WHERE id IN (" + values + ")");
+    }
+}
