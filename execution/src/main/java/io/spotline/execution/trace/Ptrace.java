@@ -51,7 +51,12 @@ final class Ptrace {
     private static final int ESRCH = 3;
 
     /** At the exit of a system call, only {@code isExit} and {@code numberOrResult} are defined. */
-    record SyscallInfo(boolean isExit, int architecture, long numberOrResult, long[] arguments) {}
+    record SyscallInfo(
+            boolean isExit,
+            int architecture,
+            long instructionAddress,
+            long numberOrResult,
+            long[] arguments) {}
 
     private final Arena arena = Arena.ofAuto();
     private final MemorySegment buffer = arena.allocate(MAX_READ_BYTES, Long.BYTES);
@@ -102,6 +107,7 @@ final class Ptrace {
         return new SyscallInfo(
                 buffer.get(JAVA_BYTE, 0) == SYSCALL_INFO_EXIT,
                 buffer.get(JAVA_INT, 4),
+                buffer.get(JAVA_LONG, 8),
                 buffer.get(JAVA_LONG, 24),
                 buffer.asSlice(32, 6 * Long.BYTES).toArray(JAVA_LONG));
     }

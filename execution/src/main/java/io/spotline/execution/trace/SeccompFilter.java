@@ -12,15 +12,25 @@ final class SeccompFilter {
     private static final int BPF_JUMP_IF_EQUAL = 0x15;
     private static final int BPF_JUMP_IF_GREATER = 0x25;
     private static final int BPF_RETURN = 0x06;
+    private static final int BPF_COPY_TO_INDEX = 0x07;
+    private static final int BPF_SUBTRACT_INDEX = 0x1c;
+
+    // Offsets in struct seccomp_data.
     private static final int NUMBER_OFFSET = 0;
     private static final int ARCHITECTURE_OFFSET = 4;
+    private static final int INSTRUCTION_ADDRESS_OFFSET = 8;
+    private static final int SECOND_ARGUMENT_OFFSET = 24;
+    private static final int FOURTH_ARGUMENT_OFFSET = 40;
+
     private static final int RETURN_ALLOW = 0x7fff0000;
     private static final int RETURN_TRACE = 0x7ff00000;
     private static final int RETURN_ENOSYS = 0x00050026;
 
     private static final int SYS_PRCTL = 157;
+    private static final int SYS_NEWFSTATAT = 262;
     private static final int SYS_SECCOMP = 317;
     private static final int SYS_IO_URING_SETUP = 425;
+    private static final int AT_EMPTY_PATH = 0x1000;
     private static final int PR_SET_NO_NEW_PRIVS = 38;
     private static final int SECCOMP_SET_MODE_FILTER = 1;
 
@@ -29,20 +39,20 @@ final class SeccompFilter {
 
     private static final int EACCES = 13;
     private static final int SYSCALL_INSTRUCTION_BYTES = 2;
-    private static final long[] INSTRUCTIONS = createInstructions();
 
     private SeccompFilter() {}
 
     /** {@code pid} is in a ptrace stop before and after the call. */
     static void installFilter(Ptrace ptrace, int pid) throws IOException {
+        long[] instructions = createInstructions();
         // A struct sock_fprog and its instructions, in the unused part of the stack.
         long address = (ptrace.readRegisters(pid)[Ptrace.RSP] - Ptrace.MAX_READ_BYTES) & -16;
         ptrace.writeMemory(
                 pid,
                 address,
                 LongStream.concat(
-                                LongStream.of(INSTRUCTIONS.length, address + 2 * Long.BYTES),
-                                LongStream.of(INSTRUCTIONS))
+                                LongStream.of(instructions.length, address + 2 * Long.BYTES),
+                                LongStream.of(instructions))
                         .toArray());
         long result = loadFilter(ptrace, pid, address);
         if (result == -EACCES) {
@@ -102,13 +112,11 @@ final class SeccompFilter {
                         .add(encodeInstruction(BPF_RETURN, 0, 0, RETURN_TRACE))
                         .add(encodeInstruction(BPF_LOAD_WORD, 0, 0, NUMBER_OFFSET))
                         .add(encodeInstruction(BPF_JUMP_IF_EQUAL, 0, 1, SYS_IO_URING_SETUP))
-                        .add(encodeInstruction(BPF_RETURN, 0, 0, RETURN_ENOSYS))
-                        .add(
-                                encodeInstruction(
-                                        BPF_JUMP_IF_GREATER,
-                                        numbers.size() + 1,
-                                        0,
-                                        Syscall.LAST_KNOWN_NUMBER));
+                        .add(encodeInstruction(BPF_RETURN, 0, 0, RETURN_ENOSYS));
+        addFstatRule(code);
+        code.add(
+                encodeInstruction(
+                        BPF_JUMP_IF_GREATER, numbers.size() + 1, 0, Syscall.LAST_KNOWN_NUMBER));
         for (int index = 0; index < numbers.size(); index++) {
             code.add(
                     encodeInstruction(
@@ -118,6 +126,24 @@ final class SeccompFilter {
                 .add(encodeInstruction(BPF_RETURN, 0, 0, RETURN_TRACE))
                 .build()
                 .toArray();
+    }
+
+    /** Decides newfstatat, and continues with the number of any other call. */
+    private static void addFstatRule(LongStream.Builder code) {
+        List<Integer> distances = FstatSites.listDistances();
+        int count = distances.size();
+        code.add(encodeInstruction(BPF_JUMP_IF_EQUAL, 0, count + 8, SYS_NEWFSTATAT))
+                .add(encodeInstruction(BPF_LOAD_WORD, 0, 0, FOURTH_ARGUMENT_OFFSET))
+                .add(encodeInstruction(BPF_JUMP_IF_EQUAL, 0, count + 4, AT_EMPTY_PATH))
+                .add(encodeInstruction(BPF_LOAD_WORD, 0, 0, INSTRUCTION_ADDRESS_OFFSET))
+                .add(encodeInstruction(BPF_COPY_TO_INDEX, 0, 0, 0))
+                .add(encodeInstruction(BPF_LOAD_WORD, 0, 0, SECOND_ARGUMENT_OFFSET))
+                .add(encodeInstruction(BPF_SUBTRACT_INDEX, 0, 0, 0));
+        for (int index = 0; index < count; index++) {
+            code.add(encodeInstruction(BPF_JUMP_IF_EQUAL, count - index, 0, distances.get(index)));
+        }
+        code.add(encodeInstruction(BPF_RETURN, 0, 0, RETURN_TRACE))
+                .add(encodeInstruction(BPF_RETURN, 0, 0, RETURN_ALLOW));
     }
 
     /** Returns a struct sock_filter. */

@@ -83,6 +83,11 @@ final class SyscallDecoder {
             return decodeDescriptorCall(pid, number, syscall.operation(), arguments);
         }
         Path path = readPath(pid, syscall, arguments, syscall.pathIndex());
+        if (syscall.operation() == Operation.STAT_WITH_FLAGS
+                && path == null
+                && isEmptyString(pid, arguments[1])) {
+            FstatSites.addCall(pid, info.instructionAddress(), arguments[1]);
+        }
         return path == null ? null : decodePathCall(pid, syscall, arguments, path);
     }
 
@@ -282,6 +287,11 @@ final class SyscallDecoder {
                 name.endsWith("/") && syscall.operation() != Operation.MAKE_DIRECTORY
                         ? name + "."
                         : name);
+    }
+
+    private boolean isEmptyString(int pid, long address) throws IOException {
+        ByteBuffer memory = ptrace.readMemory(pid, address, 1);
+        return memory != null && memory.get() == 0;
     }
 
     private static String decodeString(ByteBuffer memory) throws IOException {

@@ -120,6 +120,16 @@ class CommandObserverTest {
                 .anyMatch(text -> text.matches("the content of .*/ld-.*"));
     }
 
+    /** The first trace teaches the filter to skip fstat, which has the same number and flag. */
+    @Test
+    void noticesALookupWithTheFlagOfFstat() throws Exception {
+        scripts.traceScript("cat ~/data/current");
+
+        checkChangeIsNoticed(
+                "python3 -c 'import ctypes, os; print(ctypes.CDLL(None).fstatat(os.open(os.environ[\"ROOT\"], 0), b\"new\", bytes(256), 0x1000))'",
+                "touch new");
+    }
+
     @Test
     void noticesBytecodeThatPythonDoesNotCheck() throws Exception {
         String compilation = "python3 -m compileall -fq --invalidation-mode unchecked-hash python";
