@@ -3,5 +3,5 @@
 - Found by: an independent tester (a model) of the fix b7bf726e.
 - Symptom: A job with `withCores(1)` reported 3.4 compute-seconds. Resumed with `withCores(4)`, it reported 13.7 as reused, against 3.3 on 0.3.0. `compute_seconds` is correct.
 - Cause: The constructor of `JobReuse` multiplies the earlier times by the new plan's core count. `StageResult` does not record the earlier count.
-- Fix: None was attempted.
-- Test: `ResumeTest.countsTheCoresOfTheEarlierJobAsReused` is expected to fail.
+- Fix: `StageCompleted` records the core count beside the times.
+- Test: `ResumeTest.countsTheCoresOfTheEarlierJobAsReused`.

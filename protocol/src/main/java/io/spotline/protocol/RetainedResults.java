@@ -63,7 +63,11 @@ public final class RetainedResults {
 
     /** Returns the stage's compute time, in which a command counts once for each of its cores. */
     public static long sumSlotMicros(Stage plan, StageCompleted completion) {
-        return Math.max(1, plan.getCommandResources().getCoreCount())
+        int coreCount =
+                completion.getCoreCount() > 0
+                        ? completion.getCoreCount()
+                        : Math.max(1, plan.getCommandResources().getCoreCount());
+        return coreCount
                 * completion.getComputeMicrosList().stream().mapToLong(Long::longValue).sum();
     }
 }

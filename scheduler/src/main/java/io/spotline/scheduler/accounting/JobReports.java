@@ -27,7 +27,7 @@ public final class JobReports {
             job.counters
                     .setResumedJobId(
                             Identifiers.formatId(job.submission.getResumption().getSourceJobId()))
-                    .setReusedComputeSeconds(job.reuse.computeMicros / 1e6);
+                    .setReusedComputeSeconds(job.reuse.originalComputeMicros / 1e6);
         }
         if (!job.branches.getScatters().isEmpty()) {
             job.counters.setBranchCounts(BranchReports.countBranches(job));

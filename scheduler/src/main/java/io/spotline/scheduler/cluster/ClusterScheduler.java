@@ -667,13 +667,8 @@ public final class ClusterScheduler implements Scheduler {
         nextAccountingMicros =
                 outbox.getNowMicros() + scaleInterval(config.accountingIntervalMicros());
         jobsById.values().forEach(components.ledger::updateCounters);
-        jobsById.values().stream()
-                .filter(
-                        job ->
-                                !job.isEnding
-                                        || job.isEndDelayed
-                                        || job.completionMicros.size() == job.usedStageCount)
-                .forEach(components.accountant::proposeAccounting);
+        // Also while a job is ending: the state machine gives a delayed end the later times.
+        jobsById.values().forEach(components.accountant::proposeAccounting);
         proposeStatistics();
     }
 

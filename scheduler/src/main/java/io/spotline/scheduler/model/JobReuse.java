@@ -6,6 +6,8 @@ import io.spotline.protocol.message.DependencyChanges;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.Resumption;
 import io.spotline.protocol.message.ReuseOrder;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageReuse;
 import io.spotline.protocol.message.StoredFiles;
 import java.util.HashMap;
@@ -21,8 +23,11 @@ public final class JobReuse {
     /** The reused stages that have tasks, ascending. */
     public List<Integer> stageIndexes = List.of();
 
-    /** The slot time that the resumed job spent on them. */
+    /** Their slot time with this job's core counts, which its useful time includes. */
     public long computeMicros;
+
+    /** The slot time that the jobs which computed them have spent. */
+    public long originalComputeMicros;
 
     /**
      * Whether the job waits for its {@code dependency_changes} record. Until then it reuses
@@ -57,14 +62,16 @@ public final class JobReuse {
                         .filter(index -> getStage(index).getResult().hasCompletion())
                         .boxed()
                         .toList();
-        computeMicros =
-                stageIndexes.stream()
-                        .mapToLong(
-                                index ->
-                                        RetainedResults.sumSlotMicros(
-                                                submission.getGraph().getStages(index),
-                                                getStage(index).getResult().getCompletion()))
-                        .sum();
+        computeMicros = 0;
+        originalComputeMicros = 0;
+        for (int index : stageIndexes) {
+            Stage plan = submission.getGraph().getStages(index);
+            StageCompleted completion = getStage(index).getResult().getCompletion();
+            computeMicros +=
+                    RetainedResults.sumSlotMicros(
+                            plan, completion.toBuilder().clearCoreCount().build());
+            originalComputeMicros += RetainedResults.sumSlotMicros(plan, completion);
+        }
     }
 
     public StageReuse getStage(int stageIndex) {

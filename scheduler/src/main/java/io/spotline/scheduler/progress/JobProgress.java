@@ -327,6 +327,7 @@ public final class JobProgress {
         StageCompleted.Builder record =
                 StageCompleted.newBuilder()
                         .setStageIndex(stage.index)
+                        .setCoreCount(stage.demand.coreCount())
                         .setSpilledBytes(stage.results.spilledBytes)
                         .setMaxBucketBytes(stage.results.findMaxBucketBytes())
                         .addAllHeavyBuckets(stage.results.listHeavyBuckets());

@@ -397,7 +397,6 @@ class ComputeAccountingTest {
     }
 
     @Test
-    @ExpectedToFail("A failing job has no accounting until its end has been delayed for 60 s.")
     void continuesAccountingWhileAFailureIsBrieflyDelayed() {
         // The leader withholds the job_ended record while it cannot read the output.
         cluster.commitsRecords = false;

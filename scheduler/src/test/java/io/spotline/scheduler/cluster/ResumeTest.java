@@ -29,7 +29,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source of three tasks is reused, or is saved after its job's end. */
 class ResumeTest {
@@ -79,7 +78,6 @@ class ResumeTest {
     }
 
     @Test
-    @ExpectedToFail("A stage's result does not record the core count of its tasks")
     void countsTheCoresOfTheEarlierJobAsReused() {
         var earlierCluster = new ScriptedCluster();
         earlierCluster.addWorker(1, 4);
@@ -101,6 +99,7 @@ class ResumeTest {
 
         assertThat(cluster.createReport().getReusedComputeSeconds())
                 .isEqualTo(singleCoreMicros / 1e6);
+        assertThat(cluster.createReport().getComputeSeconds()).isZero();
     }
 
     @Test
