@@ -30,13 +30,13 @@ Parameters:
     Default: ""
     AllowedPattern: "(arn:[a-z-]+:kms:[a-z0-9-]+:[0-9]{12}:key/[a-z0-9-]+)?"
   SpotTypes:
-    Description: The spot pools. All are x86-64, with the same number of vCPUs.
+    Description: The spot pools, which Zone must offer. All are x86-64, with the same number of vCPUs. These have 12.5 Gbit/s.
     Type: String
-    Default: m7i.2xlarge,m7a.2xlarge,m6i.2xlarge,m6a.2xlarge,r6i.2xlarge,r6a.2xlarge
+    Default: m6in.2xlarge,m6idn.2xlarge,r6in.2xlarge,r6idn.2xlarge
     AllowedPattern: "[a-z0-9.-]+(,[a-z0-9.-]+)*"
   OnDemandType:
     Type: String
-    Default: m7i.2xlarge
+    Default: m6in.2xlarge
     AllowedPattern: "[a-z0-9.-]+"
   OnDemandPrice:
     Description: The price of OnDemandType in this region, in dollars per hour.
