@@ -10,6 +10,11 @@ public interface InputFormat<T> {
     /** Returns whether {@link #readRecords} can start in the middle of a file. */
     boolean isSplittable();
 
+    /** Returns whether a task reads only some ranges of its split, so that none is prefetched. */
+    default boolean readsSparsely() {
+        return false;
+    }
+
     /**
      * Returns the format that reads {@code glob}, after it has {@linkplain Pipeline#pinFiles
      * pinned} files such as their indexes. The {@code read} methods of {@link Pipeline} call this.

@@ -7,6 +7,9 @@ import io.spotline.api.MalformedRecordException;
 import io.spotline.api.PinnedObject;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
@@ -25,11 +28,12 @@ final class FastaReader {
         }
     }
 
-    private record PageKey(PinnedObject fasta, long pageIndex) {}
+    private record PageKey(PinnedObject fasta, @Nullable PinnedObject blockIndex, long pageIndex) {}
 
     private record SequenceKey(PinnedObject fasta, Layout layout) {}
 
     private static final SoftCache<PinnedObject, Map<String, Layout>> INDEXES = new SoftCache<>();
+    private static final SoftCache<PinnedObject, byte[]> BLOCK_INDEXES = new SoftCache<>();
     private static final SoftCache<PageKey, byte[]> PAGES = new SoftCache<>();
     private static final SoftCache<SequenceKey, String> CHECKSUMS = new SoftCache<>();
 
@@ -153,12 +157,7 @@ final class FastaReader {
 
         /** Checks that the sequence's title precedes it, and that a title or nothing follows it. */
         private void checkLayout() throws IOException {
-            long fileLength = reference.fasta.length();
-            long end =
-                    layout.length == 0
-                            ? layout.offset
-                            : layout.computeOffset(layout.length - 1) + 1;
-            if (layout.offset < 2 || end > fileLength || readByte(layout.offset - 1) != '\n') {
+            if (layout.offset < 2 || readByte(layout.offset - 1) != '\n') {
                 throw createStaleIndexException();
             }
             long titleOffset = layout.offset - 1;
@@ -168,15 +167,22 @@ final class FastaReader {
             // Pages are in uppercase.
             for (byte expected :
                     convertToUppercase((">" + contigLine.getValue("SN")).getBytes(UTF_8))) {
-                if (titleOffset == layout.offset || readByte(titleOffset++) != expected) {
+                if (titleOffset == layout.offset
+                        || readByte(titleOffset++) != Byte.toUnsignedInt(expected)) {
                     throw createStaleIndexException();
                 }
             }
-            while (end < fileLength && Character.isWhitespace(readByte(end))) {
+            long end =
+                    layout.length == 0
+                            ? layout.offset
+                            : layout.computeOffset(layout.length - 1) + 1;
+            boolean hasLastBase = layout.length == 0 || readByte(end - 1) > ' ';
+            while (Character.isWhitespace(readByte(end))) {
                 end++;
             }
             if (!Character.isWhitespace(readByte(titleOffset))
-                    || (end < fileLength && readByte(end) != '>')) {
+                    || !hasLastBase
+                    || (readByte(end) >= 0 && readByte(end) != '>')) {
                 throw createStaleIndexException();
             }
         }
@@ -188,9 +194,10 @@ final class FastaReader {
         }
     }
 
-    private byte readByte(long fileOffset) throws IOException {
+    /** Returns -1 after the end of the file. */
+    private int readByte(long fileOffset) throws IOException {
         int pageOffset = selectPage(fileOffset);
-        return page[pageOffset];
+        return pageOffset < page.length ? Byte.toUnsignedInt(page[pageOffset]) : -1;
     }
 
     /** Makes the page of {@code fileOffset} current, and returns the offset in it. */
@@ -198,19 +205,48 @@ final class FastaReader {
         long newIndex = fileOffset / PAGE_BYTES;
         long start = newIndex * PAGE_BYTES;
         if (newIndex != pageIndex) {
-            PinnedObject fasta = reference.fasta;
             page =
                     PAGES.getValue(
-                            new PageKey(fasta, newIndex),
-                            () ->
-                                    convertToUppercase(
-                                            readRange(
-                                                    fasta,
-                                                    start,
-                                                    Math.min(PAGE_BYTES, fasta.length() - start))));
+                            new PageKey(reference.fasta, reference.blockIndex, newIndex),
+                            () -> convertToUppercase(readPage(start)));
             pageIndex = newIndex;
         }
         return (int) (fileOffset - start);
+    }
+
+    /** The last page is short, and later ones are empty. */
+    private byte[] readPage(long start) throws IOException {
+        PinnedObject fasta = reference.fasta;
+        PinnedObject blockIndex = reference.blockIndex;
+        if (blockIndex == null) {
+            return start >= fasta.length()
+                    ? new byte[0]
+                    : readRange(fasta, start, Math.min(PAGE_BYTES, fasta.length() - start));
+        }
+        // After a count, each block but the first has its stored and its decompressed offset.
+        LongBuffer offsets =
+                ByteBuffer.wrap(
+                                BLOCK_INDEXES.getValue(
+                                        blockIndex,
+                                        () -> readRange(blockIndex, 0, blockIndex.length())))
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .asLongBuffer();
+        long storedOffset = 0;
+        long contentOffset = 0;
+        for (int index = 1;
+                index + 1 < offsets.limit() && offsets.get(index + 1) <= start;
+                index += 2) {
+            storedOffset = offsets.get(index);
+            contentOffset = offsets.get(index + 1);
+        }
+        try (BgzfReader content =
+                new BgzfReader(
+                        new IndexedFile(fasta, blockIndex), new SeekableInput(fasta, files))) {
+            content.seekVirtualOffset(storedOffset << BgzfReader.BLOCK_SHIFT);
+            return content.skip(start - contentOffset) < start - contentOffset
+                    ? new byte[0]
+                    : content.readNBytes(PAGE_BYTES);
+        }
     }
 
     private static byte[] convertToUppercase(byte[] bytes) {

@@ -3,6 +3,7 @@ package io.spotline.genomics;
 import io.spotline.api.PinnedObject;
 import io.spotline.api.Pipeline;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The FASTA file against which CRAM files are compressed. Tasks read only the parts that they need.
@@ -11,13 +12,20 @@ import java.util.List;
 public final class ReferenceGenome {
     final PinnedObject fasta;
     final PinnedObject index;
+    // The offsets of the blocks, if the FASTA file is compressed.
+    final @Nullable PinnedObject blockIndex;
 
-    ReferenceGenome(PinnedObject fasta, PinnedObject index) {
+    private ReferenceGenome(
+            PinnedObject fasta, PinnedObject index, @Nullable PinnedObject blockIndex) {
         this.fasta = fasta;
         this.index = index;
+        this.blockIndex = blockIndex;
     }
 
-    /** Pins an uncompressed FASTA file of any size, and the {@code .fai} file beside it. */
+    /**
+     * Pins a FASTA file of any size, plain or BGZF, and what {@code samtools faidx} writes beside
+     * it.
+     */
     public static ReferenceGenome pinFasta(Pipeline pipeline, String path) {
         List<PinnedObject> files = pipeline.pinFiles(path);
         if (files.size() != 1) {
@@ -25,22 +33,25 @@ public final class ReferenceGenome {
                     "The reference must be one file, but path=%s matches %d"
                             .formatted(path, files.size()));
         }
-        String uri = files.getFirst().uri();
-        if (uri.matches(".*\\.(b?gz|zst)")) {
-            throw new IllegalArgumentException(
-                    "The reference "
-                            + uri
-                            + " is compressed; decompress it, and run samtools faidx");
-        }
+        PinnedObject fasta = files.getFirst();
         return new ReferenceGenome(
-                files.getFirst(),
-                pipeline.pinFiles(path + ".fai").stream()
-                        .filter(file -> file.uri().equals(uri + ".fai"))
-                        .findFirst()
-                        .orElseThrow(
-                                () ->
-                                        new IllegalArgumentException(
-                                                "The index %s.fai does not exist; create it with samtools faidx"
-                                                        .formatted(uri))));
+                fasta,
+                pinIndex(pipeline, path, fasta, ".fai"),
+                fasta.uri().matches(".*\\.(gz|bgzf?)")
+                        ? pinIndex(pipeline, path, fasta, ".gzi")
+                        : null);
+    }
+
+    private static PinnedObject pinIndex(
+            Pipeline pipeline, String path, PinnedObject fasta, String extension) {
+        String uri = fasta.uri() + extension;
+        return pipeline.pinFiles(path + extension).stream()
+                .filter(file -> file.uri().equals(uri))
+                .findFirst()
+                .orElseThrow(
+                        () ->
+                                new IllegalArgumentException(
+                                        "The index %s does not exist; create it with samtools faidx"
+                                                .formatted(uri)));
     }
 }

@@ -73,6 +73,11 @@ record RegionFormat<T>(
     }
 
     @Override
+    public boolean readsSparsely() {
+        return true;
+    }
+
+    @Override
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
         PinnedObject data = filesByUri.get(split.getFileUri());
         PinnedObject index = streamIndexes(split.getFileUri(), filesByUri).findFirst().orElse(null);

@@ -3,9 +3,11 @@ package io.spotline.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.api.Command;
 import io.spotline.genomics.BamFormat;
 import io.spotline.genomics.CramFormat;
 import io.spotline.genomics.CramOutput;
+import io.spotline.genomics.ReferenceGenome;
 import io.spotline.genomics.SamFormat;
 import io.spotline.genomics.SamItem;
 import io.spotline.genomics.SamRecord;
@@ -48,6 +50,58 @@ class CramTest extends GenomicFilesFixture {
                 "samtools view -h sorted.bam | sed -n 1,37p | samtools view -T ref.fa -O cram,seqs_per_slice=2 -o reads.cram");
 
         assertEqualLines(readCram(1), "samtools view -T ref.fa reads.cram");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "bgzip <ref.fa >other.fa.gz",
+                "sed 's/$/\\r/' ref.fa >other.fa",
+                "head -c -1 ref.fa >other.fa"
+            })
+    void readsReferenceInOtherForms(String conversion) throws Exception {
+        runScript(
+                "samtools view -T ref.fa -o reads.cram sorted.bam; "
+                        + conversion
+                        + "; samtools faidx other.fa*");
+        String path = getPath(conversion.substring(conversion.lastIndexOf('>') + 1));
+
+        assertEqualLines(
+                readLines(
+                        "reads.cram",
+                        pipeline -> new CramFormat(ReferenceGenome.pinFasta(pipeline, path)),
+                        SamRecord::formatLine),
+                "samtools view -T ref.fa reads.cram");
+    }
+
+    @Test
+    void readsOutputOfACommandButLoadsNoReferenceInDefine() throws Exception {
+        runScript("samtools view -T ref.fa -o reads.cram sorted.bam");
+
+        assertThatThrownBy(
+                        () ->
+                                runJob(
+                                        pipeline ->
+                                                pipeline.load(
+                                                        getPath("reads.cram"),
+                                                        new CramFormat(pinReference(pipeline)))))
+                .hasMessageContaining("use read instead of load");
+        runJob(
+                pipeline ->
+                        pipeline.range(1)
+                                .pipe(
+                                        Command.create(
+                                                "sh",
+                                                "-c",
+                                                "cat >/dev/null; cat \"$0\"",
+                                                getPath("reads.cram")),
+                                        String::valueOf,
+                                        new CramFormat(pinReference(pipeline)))
+                                .toFile("lines")
+                                .writeText(SamRecord::formatLine));
+        assertEqualLines(
+                Files.readString(directory.resolve("output/lines/lines.txt")),
+                "samtools view -T ref.fa reads.cram");
     }
 
     @Test

@@ -146,7 +146,13 @@ final class CommandDirectory implements Closeable {
 
     <R> void readStandardOutput(InputFormat<R> format, Emitter<R> output) throws IOException {
         ChecksummedFile file = getStandardOutput();
-        SourceReader.readFile(file::openStream, file.getLength(), describeOutput(), format, output);
+        SourceReader.readFile(
+                file::openStream,
+                file.getLength(),
+                describeOutput(),
+                context.task().getEnvironment()::openSource,
+                format,
+                output);
     }
 
     String describeOutput() {

@@ -170,6 +170,7 @@ final class GroupCall implements CommandCall {
                                 () -> outputChecksums.openFile(path),
                                 Files.size(path),
                                 description,
+                                context.task().getEnvironment()::openSource,
                                 format,
                                 output));
     }

@@ -287,6 +287,7 @@ final class GraphPipeline implements Pipeline {
         return Source.newBuilder()
                 .setGlob(glob)
                 .setSplittable(format.isSplittable())
+                .setReadsSparsely(format.readsSparsely())
                 .setHasRecordScanner(
                         format.createRecordScanner(graph.allowsBadRecords()).isPresent());
     }

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -36,6 +35,12 @@ public final class SourceReader {
     @FunctionalInterface
     public interface Inspector<T> {
         T inspectFile(FileSplit file) throws IOException;
+    }
+
+    /** See {@link SourceEnvironment#openSource}. */
+    @FunctionalInterface
+    public interface PinnedFileOpener {
+        InputStream openSource(InputSplit object, long offset) throws IOException;
     }
 
     private SourceReader() {}
@@ -97,13 +102,38 @@ public final class SourceReader {
             InputFormat<T> format,
             Emitter<T> output)
             throws IOException {
-        StoredInput.Opener opener =
-                (_, offset) -> {
+        readFile(file, length, description, SourceReader::refusePinnedFile, format, output);
+    }
+
+    /** Like the other method, for a format that may also read pinned files. */
+    public static <T> void readFile(
+            FileOpener file,
+            long length,
+            String description,
+            PinnedFileOpener pinnedFiles,
+            InputFormat<T> format,
+            Emitter<T> output)
+            throws IOException {
+        readObject(
+                description,
+                length,
+                (object, offset) -> {
+                    if (!object.getUri().equals(description)) {
+                        return pinnedFiles.openSource(object, offset);
+                    }
                     InputStream input = file.openStream();
                     input.skipNBytes(offset);
                     return input;
-                };
-        readObject(description, length, opener, format, output);
+                },
+                format,
+                output);
+    }
+
+    private static InputStream refusePinnedFile(InputSplit object, long offset) {
+        throw new MalformedRecordException(
+                "the format needs "
+                        + object.getUri()
+                        + ", which only a task can read; use read instead of load");
     }
 
     /**
@@ -142,9 +172,12 @@ public final class SourceReader {
         TrackingOpener opener =
                 new TrackingOpener(
                         (split, offset) ->
-                                Objects.requireNonNull(contentsByUri.get(split.getUri()))
-                                        .substring((int) offset)
-                                        .newInput());
+                                contentsByUri.containsKey(split.getUri())
+                                        ? contentsByUri
+                                                .get(split.getUri())
+                                                .substring((int) offset)
+                                                .newInput()
+                                        : refusePinnedFile(split, offset));
         files.forEach(file -> contentsByUri.put(file.getUri(), file.getContent()));
         List<InputSplit> splits =
                 files.stream()

@@ -141,7 +141,8 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                 memory.getBudgetBytes()
                         / services.slots().getSlotCount()
                         / PREFETCHING_TASKS_PER_SLOT;
-        if (SideFileStages.isSource(job.getStages(spec), spec.getKey().getStageIndex())) {
+        if (SideFileStages.isSource(job.getStages(spec), spec.getKey().getStageIndex())
+                || stage.getSource().getReadsSparsely()) {
             maxPrefetchBytes = 0;
         }
         source = new SourceInput(services, job, spec, maxPrefetchBytes);
