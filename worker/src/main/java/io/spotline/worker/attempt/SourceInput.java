@@ -24,8 +24,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +41,15 @@ final class SourceInput {
     // A scan reads whole blocks of the spool, and the end of a mate's range is an estimate.
     private static final int SPOOLED_MARGIN_BYTES = 128 << 10;
     private static final int SPOOLED_MARGIN_GROWTH_FACTOR = 2;
+    private static final int HEADER_BYTES = 256 << 10;
     private static final int COPY_BUFFER_BYTES = 64 << 10;
 
     private final StoreClient store;
     private final MemoryPool memory;
     private final SourceReadCounter readCounter;
     private final String checkpointUri;
+    // The files that the task reads from start to end.
+    private final Set<String> parsedFileUris;
     private final StoredAccessPoints accessPoints;
     private final @Nullable SourceSpool spool;
     private final @Nullable LeaderScanRelay relay;
@@ -67,6 +72,11 @@ final class SourceInput {
         checkpointUri = job.getDefinition().getCheckpointUri();
         accessPoints = new StoredAccessPoints(store, checkpointUri, spec.getKey().getStageIndex());
         relay = spec.getScansAhead() ? new LeaderScanRelay(job, spec, accessPoints) : null;
+        parsedFileUris =
+                spec.getSplitsList().stream()
+                        .filter(split -> isWholeFile(split) && maxPrefetchBytes > 0)
+                        .map(InputSplit::getUri)
+                        .collect(Collectors.toSet());
         if (SequentialSplits.isSpooled(spec.getSplitsList())) {
             spool = new SourceSpool(job.allocateScratchPath(), spec.getSplitsList());
         } else {
@@ -82,6 +92,7 @@ final class SourceInput {
         readCounter = original.readCounter;
         checkpointUri = original.checkpointUri;
         accessPoints = original.accessPoints;
+        parsedFileUris = original.parsedFileUris;
         spool = original.spool;
         relay = original.relay;
     }
@@ -167,11 +178,21 @@ final class SourceInput {
 
     InputStream openSource(InputSplit split, long offset) {
         if (spool == null) {
-            return openStream(split, offset, split.getEndOffset());
+            return openStream(
+                    split, offset, isReadForHeader(split) ? HEADER_BYTES : split.getEndOffset());
         }
         // The reader of a whole file needs only its header.
         long endOffset = split.getRangeBytes() > 0 ? split.getEndOffset() : 0;
         return spool.openStream(split, offset, start -> openStream(split, start, endOffset));
+    }
+
+    /** A whole file that is not the task's to parse is usually closed after its first bytes. */
+    private boolean isReadForHeader(InputSplit split) {
+        return isWholeFile(split) && !parsedFileUris.contains(split.getUri());
+    }
+
+    private static boolean isWholeFile(InputSplit split) {
+        return split.getStartOffset() == 0 && split.getEndOffset() == split.getObjectLength();
     }
 
     private InputStream openStream(InputSplit split, long offset, long expectedEndOffset) {
