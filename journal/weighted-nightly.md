@@ -35,8 +35,10 @@ Measured and time-scaled, with the engine of 0.4.0, one run each, on a 32-core m
 | No faults, emulated | 396 s | 1.58 | | 251 | 27 | 28 | 63 | 28 | | 0.7 |
 | `crash`, 100 machines | 485 s | 1.86 | 0.321 | 295 | 28 | 34 | 54 | 41 | 32 | 3.9 |
 | `crash`, emulated | 457 s | 1.82 | 0.297 | 260 | 36 | 53 | 54 | 22 | 30 | 5.4 |
+| No faults, emulated, `--workers 25 --cores 4` | 370 s | 1.51 | | 245 | 18 | 42 | 42 | 23 | | 0 |
+| `crash`, the same | 432 s | 1.77 | 0.299 | 255 | 22 | 36 | 62 | 24 | 31 | |
 
-The rows' digest equals that of the unweighted pipeline on release 0.4.0 with two workers. The totals agree better than the causes:
+The last two rows have a later build and need only 10 GB of memory. The rows' digest equals that of the unweighted pipeline on release 0.4.0 with two workers. The totals agree better than the causes:
 
 - **Traffic costs too little CPU time.** A tenth of the bytes passes no tunnel, so `crash` adds 9 s of compute time instead of 34 s. Judge a change of
   protection by its copied bytes too, and in the simulator. The bill is too low for that reason, and because the baseline is slow.
@@ -66,8 +68,11 @@ It already read a report's graph and wrote the sinks' files. Three parts were ad
 On 400 workers, from the same profile with `--data-scale 4`, it gives 406 and 519 s for the measured 386 and 533 s, and 434 GB of copies for 467 GB.
 Nothing was fitted to those two runs. With one shard, the 100 workers take 335 and 406 s: **about 30 s of the measured gap belong to the stand-in store.**
 
+At full size (`simulate_nights.sh weighted --sample 8`, seeds 1001 to 1006), `crash` takes 3.00 to 3.03 h with the output and the commit, for a bill of 0.287 to 0.290.
+The baseline has the same slow commit, which lowers that bill.
+
 ## Open
 
 - The simulated last stage takes 34 to 41 s, and the measured one 45 to 68 s. Repeated uploads and the jar's download are not modeled.
 - A simulated source task holds its slot while it reads, so its wait counts as compute time. Compare wall times, not the ratio to a simulated ideal time.
-- No run had several cores per worker, or more than 100 emulated workers.
+- No run had more than 100 emulated slots.
