@@ -1,9 +1,11 @@
 package io.spotline.api;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
 /**
@@ -128,6 +130,20 @@ public interface KeyedDataset<K, T> {
             BinaryOperator<A> merge,
             Class<R> resultType,
             BiFunction<? super K, ? super A, ? extends R> createResult);
+
+    /** Estimates the number of different values of each key, with a standard error of 1.6%. */
+    <V, R> Dataset<R> estimateDistinctCountByKey(
+            Class<V> valueType,
+            Function<? super T, ? extends V> getValue,
+            Class<R> resultType,
+            BiFunction<? super K, Long, ? extends R> createResult);
+
+    /** Finds the values at the {@code fractions} of each key's sorted values, within 0.8%. */
+    <R> Dataset<R> estimateQuantilesByKey(
+            ToDoubleFunction<? super T> getValue,
+            List<Double> fractions,
+            Class<R> resultType,
+            BiFunction<? super K, List<Double>, ? extends R> createResult);
 
     /** Emits one result per key from the key and its number of values. */
     <R> Dataset<R> countByKey(

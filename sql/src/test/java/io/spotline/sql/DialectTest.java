@@ -3,8 +3,11 @@ package io.spotline.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.execution.loader.LoadedJob;
+import io.spotline.protocol.message.StageIdentity;
 import io.spotline.sql.parse.SqlException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -59,6 +62,9 @@ class DialectTest {
                     SELECT CASE WHEN c < 9 THEN 1 ELSE 1 / 0 END /* a /* nested */ comment */ FROM t1 LIMIT 1 => [1]
                     SELECT first_value(x) IGNORE NULLS OVER () FROM (VALUES (NULL), (4)) v(x) LIMIT 1 => [4]
                     SELECT * FROM (SELECT 1 a, 2 b) x JOIN (SELECT 3 c, 2 b) y USING (b) => [2,1,3]
+                    SELECT approx_count_distinct(a), approx_count_distinct(s), approx_quantile(c, 1), count(*) FROM t1 => [6,6,4,40]
+                    SELECT approx_count_distinct(a), approx_quantile(a, 0.5) FROM t0 => [0,null]
+                    SELECT approx_count_distinct('r' || i) BETWEEN 95000 AND 105000, approx_quantile(i, 0.9) FROM generate_series(1, 100000) g(i) => [true,89600]
                     SELECT abs('2'), abs(-3), abs(-4000000000), abs(-0.5::REAL), -(1.5), 1 + '2' => [2,3,4000000000,0.5,-1.5,3]
                     """)
     void followsPostgresql(String query, String expectedRow) throws Exception {
@@ -130,6 +136,35 @@ class DialectTest {
         assertThat(script.getResultColumns().getFirst().getName()).isEqualTo("a/b;<init>");
         assertThat(checker.queryLines(script, QueryChecker.DEFAULT_OPTIONS))
                 .containsExactly("[\"'; DROP \\\"x\\\" */ \\\\u0022 \\u000a$n\",1]");
+    }
+
+    /** The identities decide which stages a later job may reuse. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiterString = " => ",
+            quoteCharacter = '`',
+            textBlock =
+                    """
+                    SELECT %s FROM t1 => id => c
+                    SELECT id FROM t1 WHERE s LIKE '%s' => a => b
+                    SELECT id FROM t1 WHERE s ~ '%s' => a => b
+                    SELECT id FROM t1 WHERE a + 1 IN (1, 2, 3, 4, 5, 6, 7, 8, %s) => 9 => 10
+                    SELECT d * d * d + %s FROM t1 => 1.5 => 2.5
+                    SELECT id FROM t1 ORDER BY c %s => ASC => DESC
+                    SELECT %s.id FROM t1 x JOIN t2 y ON x.id < y.c AND y.id < x.c => x => y
+                    SELECT sum(a) OVER (ORDER BY id ROWS %s PRECEDING) FROM t1 => 1 => 2
+                    """)
+    void changesTheStageIdentitiesWithTheQuery(String template, String first, String second)
+            throws Exception {
+        assertThat(listIdentities(template.formatted(first)))
+                .isEqualTo(listIdentities(template.formatted(first)))
+                .isNotEqualTo(listIdentities(template.formatted(second)));
+    }
+
+    private static List<StageIdentity> listIdentities(String query) throws Exception {
+        try (LoadedJob job = checker.loadJob(checker.compileScript(query, Map.of()))) {
+            return job.getStageGraph().getStageIdentitiesList();
+        }
     }
 
     @Test

@@ -79,12 +79,14 @@ final class QueryChecker implements AutoCloseable {
 
     void runScript(CompiledScript script, LocalRunner.Options options, Path output)
             throws Exception {
-        Path jar = Files.write(Files.createTempFile(directory, "query", ".jar"), script.getJar());
-        try (LoadedJob job = JobLoader.loadJob(jar, CompiledScript.JOB_CLASS_NAME, Map.of())) {
+        try (LoadedJob job = loadJob(script)) {
             LocalRunner.runJob(job, options, output);
-        } finally {
-            Files.delete(jar);
         }
+    }
+
+    LoadedJob loadJob(CompiledScript script) throws Exception {
+        Path jar = Files.write(Files.createTempFile(directory, "query", ".jar"), script.getJar());
+        return JobLoader.loadJob(jar, CompiledScript.JOB_CLASS_NAME, Map.of());
     }
 
     /** Returns each row as a JSON array. */

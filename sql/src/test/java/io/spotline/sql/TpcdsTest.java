@@ -3,7 +3,6 @@ package io.spotline.sql;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,7 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** {@code -Dspotline.tpcds.scale} and {@code -Dspotline.tpcds.directory} select larger tables. */
 class TpcdsTest {
     private static final Set<Integer> TWO_PART_NUMBERS = Set.of(14, 23, 24, 39);
-    // On the smallest tables. That is an error in PostgreSQL, and none in DuckDB.
+    // These divide by zero on the smallest tables.
     private static final Set<String> ZERO_DIVISOR_NAMES = Set.of("q12", "q90");
 
     private static QueryChecker checker;
@@ -55,16 +54,21 @@ class TpcdsTest {
         String query =
                 BenchmarkTables.loadResource("/tpcds/" + name + ".sql")
                         .replace('`', '"')
-                        .replace("c_last_review_date", "c_last_review_date_sk");
-        List<List<Object>> expected = checker.queryDuckDb(query);
+                        .replace("c_last_review_date", "c_last_review_date_sk")
+                        .replace(") at,", ") morning,");
 
         if (System.getProperty("spotline.tpcds.scale") == null
                 && ZERO_DIVISOR_NAMES.contains(name)) {
+            assertThatThrownBy(() -> checker.queryDuckDb(query))
+                    .hasMessageContaining("Division by zero");
             assertThatThrownBy(() -> checker.queryLines(query))
                     .hasMessageContaining("division by zero");
         } else {
             QueryChecker.assertRows(
-                    checker.queryLines(query), expected, /* isOrdered= */ false, name);
+                    checker.queryLines(query),
+                    checker.queryDuckDb(query),
+                    /* isOrdered= */ false,
+                    name);
         }
     }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
 /** A keyed dataset as a shuffle node, which is planned only if an operator reads it. */
@@ -217,6 +218,26 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
                         Aggregation.<K, T, R>defineCount(key, createResult));
         result.node.combiner = describeCombiner("countByKey", Long.class);
         return result.addFunctions(createResult);
+    }
+
+    @Override
+    public <V, R> Dataset<R> estimateDistinctCountByKey(
+            Class<V> valueType,
+            Function<? super T, ? extends V> getValue,
+            Class<R> resultType,
+            BiFunction<? super K, Long, ? extends R> createResult) {
+        return ApproximateAggregates.addDistinctCount(
+                this, Graph.wrapType(valueType), getValue, resultType, createResult);
+    }
+
+    @Override
+    public <R> Dataset<R> estimateQuantilesByKey(
+            ToDoubleFunction<? super T> getValue,
+            List<Double> fractions,
+            Class<R> resultType,
+            BiFunction<? super K, List<Double>, ? extends R> createResult) {
+        return ApproximateAggregates.addQuantiles(
+                this, getValue, List.copyOf(fractions), resultType, createResult);
     }
 
     private Node.Combiner describeCombiner(String kind, Class<?> accumulatorType) {

@@ -3,7 +3,6 @@ package io.spotline.execution.plan;
 import io.spotline.api.Dataset;
 import io.spotline.api.Emitter;
 import io.spotline.api.KeyedDataset;
-import io.spotline.format.codec.ByteReader;
 import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.codec.Bytes;
 import io.spotline.format.codec.Codecs;
@@ -28,19 +27,7 @@ final class OverlapJoin {
 
     /** The interval of one side's records, which other records hold in their encoding. */
     record Side<T>(
-            Class<T> type, ToLongFunction<? super T> getStart, ToLongFunction<? super T> getEnd) {
-        private byte[] encodeRecord(T record) {
-            ByteWriter writer = new ByteWriter();
-            Codecs.getCodec(type).encode(writer, record);
-            return copyPadded(writer);
-        }
-
-        private T decodeRecord(byte[] rows, int offset) {
-            ByteReader reader = new ByteReader();
-            reader.setSource(rows, offset);
-            return Codecs.getCodec(type).decode(reader);
-        }
-    }
+            Class<T> type, ToLongFunction<? super T> getStart, ToLongFunction<? super T> getEnd) {}
 
     record Chunk(long index, long[] starts, long[] ends, int[] offsets, byte[] rows) {}
 
@@ -100,14 +87,16 @@ final class OverlapJoin {
                                 keyType,
                                 bounds ->
                                         getRightKey.apply(
-                                                rightSide.decodeRecord(bounds.firstRow, 0)))
+                                                EmbeddedRecords.decodeRecord(
+                                                        rightSide.type, bounds.firstRow, 0)))
                         .<Tree>groupByKey(
                                 Tree.class, (_, bounds, output) -> output.emit(buildTree(bounds)))
                         .keyBy(
                                 keyType,
                                 tree ->
                                         getRightKey.apply(
-                                                rightSide.decodeRecord(tree.firstRow, 0)));
+                                                EmbeddedRecords.decodeRecord(
+                                                        rightSide.type, tree.firstRow, 0)));
         KeyedDataset<Long, Chunk> chunksByIndex = chunks.keyByLong(Chunk::index);
         return left.dataset
                 .flatMapWithLookup(
@@ -130,7 +119,8 @@ final class OverlapJoin {
                                                                 index,
                                                                 start,
                                                                 end,
-                                                                leftSide.encodeRecord(row))));
+                                                                EmbeddedRecords.encodeRecord(
+                                                                        leftSide.type, row))));
                             }
                         })
                 .keyByLong(Probe::chunkIndex)
@@ -143,7 +133,7 @@ final class OverlapJoin {
                         (candidate, output) -> {
                             Probe probe = candidate.probe;
                             Chunk chunk = candidate.chunk;
-                            T row = leftSide.decodeRecord(probe.row, 0);
+                            T row = EmbeddedRecords.decodeRecord(leftSide.type, probe.row, 0);
                             for (int index = 0;
                                     index < chunk.starts.length && chunk.starts[index] < probe.end;
                                     index++) {
@@ -151,8 +141,10 @@ final class OverlapJoin {
                                     output.emit(
                                             function.apply(
                                                     row,
-                                                    rightSide.decodeRecord(
-                                                            chunk.rows, chunk.offsets[index])));
+                                                    EmbeddedRecords.decodeRecord(
+                                                            rightSide.type,
+                                                            chunk.rows,
+                                                            chunk.offsets[index])));
                                 }
                             }
                         });
@@ -179,18 +171,11 @@ final class OverlapJoin {
                                 Arrays.copyOf(starts, count),
                                 Arrays.copyOf(ends, count),
                                 Arrays.copyOf(offsets, count),
-                                copyPadded(writer)));
+                                EmbeddedRecords.copyPadded(writer)));
                 writer.setPosition(0);
                 count = 0;
             }
         }
-    }
-
-    /** A reader may load bytes after a record. They are zero, since they are part of digests. */
-    private static byte[] copyPadded(ByteWriter writer) {
-        byte[] bytes = new byte[writer.getPosition() + Bytes.PADDING_BYTES];
-        System.arraycopy(writer.getBuffer(), 0, bytes, 0, writer.getPosition());
-        return bytes;
     }
 
     private static Bounds computeBounds(Chunk chunk) {

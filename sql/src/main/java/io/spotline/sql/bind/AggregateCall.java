@@ -104,6 +104,11 @@ record AggregateCall(
                             name,
                             Plan.concatLists(List.of(keys.getFirst().value()), values),
                             keys.getFirst().isDescending());
+        } else if (AggregateFunctions.isApproximate(name)) {
+            if (isDistinct || !keys.isEmpty()) {
+                throw new QueryException(name + " takes neither DISTINCT nor an order");
+            }
+            return aggregation.addApproximateCall(name, values, condition);
         } else if (isDistinct) {
             return aggregation.addDistinctCall(
                     name, values.stream().map(Casts::resolveUnknown).toList(), condition, keys);

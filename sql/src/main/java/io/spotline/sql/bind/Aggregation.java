@@ -1,10 +1,12 @@
 package io.spotline.sql.bind;
 
+import static io.spotline.sql.plan.SqlType.Scalar.BIGINT;
 import static io.spotline.sql.plan.SqlType.Scalar.BOOLEAN;
 import static io.spotline.sql.plan.SqlType.Scalar.INTEGER;
 
 import io.spotline.sql.function.AggregateFunctions;
 import io.spotline.sql.plan.Assignment;
+import io.spotline.sql.plan.Call;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
 import io.spotline.sql.plan.Fold;
@@ -14,6 +16,7 @@ import io.spotline.sql.plan.Operator;
 import io.spotline.sql.plan.Plan;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SortKey;
+import io.spotline.sql.runtime.Integers;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +33,7 @@ final class Aggregation {
 
     // Which of the distinct values a row has; -1 for none.
     private final Column distinctIndex = new Column("distinct_index", INTEGER);
+    private final Column duplicateCount = new Column("duplicate_count", BIGINT);
     private final Column setIndex = new Column("set_index", INTEGER);
     private final List<DistinctValue> distinctValues = new ArrayList<>();
     private final List<Fold> distinctFolds = new ArrayList<>();
@@ -69,6 +73,21 @@ final class Aggregation {
             throw new QueryException(
                     "with DISTINCT, the other arguments must be constants, and the order that of the first");
         }
+        Column column = addDistinctValue(value, filter);
+        setOrder(SortKey.mapValues(valueOrder, _ -> column));
+        return getDistinctFunctions(column)
+                .createCall(
+                        name,
+                        Plan.concatLists(List.of(column), arguments.subList(1, arguments.size())),
+                        false);
+    }
+
+    Expression addApproximateCall(String name, List<Expression> arguments, Expression filter) {
+        Column cell = addDistinctValue(AggregateFunctions.getCell(name, arguments), filter);
+        return getDistinctFunctions(cell).createApproximation(arguments, cell, duplicateCount);
+    }
+
+    private Column addDistinctValue(Expression value, Expression filter) {
         int index = 0;
         while (index < distinctValues.size()
                 && !(distinctValues.get(index).value.equals(value)
@@ -78,18 +97,16 @@ final class Aggregation {
         if (index == distinctValues.size()) {
             distinctValues.add(new DistinctValue(value, filter, Column.createFor(value)));
         }
-        Column column = distinctValues.get(index).column;
-        setOrder(SortKey.mapValues(valueOrder, _ -> column));
+        return distinctValues.get(index).column;
+    }
+
+    private AggregateFunctions getDistinctFunctions(Column column) {
+        int index = distinctValues.stream().map(DistinctValue::column).toList().indexOf(column);
         Expression hasValue =
                 Operation.createCondition(
                         Operator.EQUAL, distinctIndex, Literal.createInteger(index));
         return new AggregateFunctions(
-                        (state, merge) ->
-                                addFold(distinctFolds, filterState(state, hasValue), merge))
-                .createCall(
-                        name,
-                        Plan.concatLists(List.of(column), arguments.subList(1, arguments.size())),
-                        false);
+                (state, merge) -> addFold(distinctFolds, filterState(state, hasValue), merge));
     }
 
     Column addGroupingCall(List<Expression> keys) {
@@ -189,7 +206,7 @@ final class Aggregation {
     }
 
     /** Folds the input by {@code keys}, after which the same folds merge the partial results. */
-    private Plan foldPartially(Plan input, List<Assignment> keys) {
+    private Plan.Aggregate foldPartially(Plan input, List<Assignment> keys) {
         List<Fold> partials =
                 folds.stream()
                         .map(
@@ -298,7 +315,16 @@ final class Aggregation {
         List<Column> columns =
                 Plan.concatLists(
                         groupColumns, folds.stream().map(fold -> (Column) fold.state()).toList());
-        return foldPartially(
-                new Plan.Expand(input, columns, rows), Assignment.keepColumns(groupColumns));
+        Plan.Aggregate groups =
+                foldPartially(
+                        new Plan.Expand(input, columns, rows),
+                        Assignment.keepColumns(groupColumns));
+        Fold count =
+                new Fold(
+                        duplicateCount,
+                        Literal.createLong(1),
+                        Call.findMethod(Integers.class, "add", List.of(BIGINT, BIGINT)));
+        return new Plan.Aggregate(
+                groups.input(), groups.keys(), Plan.concatLists(groups.folds(), List.of(count)));
     }
 }

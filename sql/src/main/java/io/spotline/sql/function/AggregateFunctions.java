@@ -6,6 +6,7 @@ import static io.spotline.sql.plan.SqlType.Scalar.DOUBLE;
 import static io.spotline.sql.plan.SqlType.Scalar.INTEGER;
 import static io.spotline.sql.plan.SqlType.Scalar.VARCHAR;
 
+import io.spotline.api.Sketches;
 import io.spotline.sql.plan.Call;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
@@ -17,6 +18,7 @@ import io.spotline.sql.plan.Simplifier;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.SqlType.Decimal;
 import io.spotline.sql.runtime.Aggregates;
+import io.spotline.sql.runtime.Approximations;
 import io.spotline.sql.runtime.Decimals;
 import io.spotline.sql.runtime.Doubles;
 import io.spotline.sql.runtime.Integers;
@@ -81,7 +83,47 @@ public final class AggregateFunctions {
     }
 
     public static boolean isAggregate(String name) {
-        return UNARY_NAMES.contains(name) || BINARY_NAMES.contains(name);
+        return UNARY_NAMES.contains(name) || BINARY_NAMES.contains(name) || isApproximate(name);
+    }
+
+    /** Returns whether the function aggregates the distinct results of {@link #getCell}. */
+    public static boolean isApproximate(String name) {
+        return name.equals("approx_count_distinct") || name.equals("approx_quantile");
+    }
+
+    public static Expression getCell(String name, List<Expression> arguments) {
+        Expression value = Casts.resolveUnknown(arguments.getFirst());
+        if (arguments.size() != (name.equals("approx_quantile") ? 2 : 1)) {
+            throw ScalarFunctions.createSignatureException(name, arguments);
+        } else if (arguments.size() == 2) {
+            return Call.create(
+                    Sketches.class, "getQuantileCell", DOUBLE, Casts.coerceValue(value, DOUBLE));
+        }
+        Expression hashed =
+                value.type().isStoredAsInteger()
+                        ? Call.create(Integers.class, "toLong", BIGINT, value)
+                        : Casts.castValue(value, VARCHAR);
+        return Call.create(Approximations.class, "getDistinctCell", INTEGER, hashed);
+    }
+
+    /** Applies an approximate function to each distinct {@code cell} and its number of rows. */
+    public Expression createApproximation(
+            List<Expression> arguments, Expression cell, Expression rowCount) {
+        if (arguments.size() == 1) {
+            return Operation.createCoalesce(
+                    Call.create(
+                            Approximations.class,
+                            "estimateDistinctCount",
+                            BIGINT,
+                            collectValues(cell)),
+                    ZERO);
+        }
+        return Call.create(
+                Approximations.class,
+                "findQuantile",
+                DOUBLE,
+                collectValues(cell, rowCount),
+                requireConstant(arguments.getLast(), DOUBLE));
     }
 
     /**
@@ -155,7 +197,7 @@ public final class AggregateFunctions {
                                     collectValues(value),
                                     requireConstant(second, DOUBLE),
                                     Literal.createBoolean(isDescending)));
-            default -> throw new IllegalArgumentException(name);
+            default -> throw new QueryException(name + " is unsupported with OVER");
         };
     }
 
@@ -207,9 +249,10 @@ public final class AggregateFunctions {
         return addFold(state, Aggregates.class, "mergeMoments");
     }
 
-    /** Returns the list of the values that are not null, or null if there is none. */
-    private Expression collectValues(Expression value) {
-        Expression list = ListFunctions.createList(List.of(value));
+    /** Returns the {@code values} of the rows whose first is not null, or null without any. */
+    private Expression collectValues(Expression... values) {
+        Expression value = values[0];
+        Expression list = ListFunctions.createList(List.of(values));
         Expression state =
                 Operation.createCase(
                         Operation.createIsNull(value), Literal.createNull(list.type()), list);
