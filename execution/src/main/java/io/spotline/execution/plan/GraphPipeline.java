@@ -180,10 +180,11 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T extends Record> InputFormat<T> createCsvFormat(Class<T> type, CsvOptions options) {
-        // A split finds its first row by assuming that the rows before it are valid.
-        boolean isSplittable =
-                graph.planVersion >= MIN_SPLIT_CSV_PLAN_VERSION && !graph.allowsBadRecords();
-        return new CsvFormat<>(type, isSplittable ? options : options.withoutSplitting());
+        boolean isSplittable = graph.planVersion >= MIN_SPLIT_CSV_PLAN_VERSION;
+        return new CsvFormat<>(
+                type,
+                isSplittable ? options : options.withoutSplitting(),
+                graph.allowsBadRecords());
     }
 
     @Override

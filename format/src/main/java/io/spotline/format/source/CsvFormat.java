@@ -31,10 +31,17 @@ public final class CsvFormat<T> implements InputFormat<T> {
 
     private final Class<T> type;
     private final CsvOptions options;
+    private final boolean mayHaveBadRows;
     private final RowParser<T> parser;
 
     /** Throws {@link IllegalArgumentException} unless {@code type} is a record of scalars. */
     public CsvFormat(Class<T> type, CsvOptions options) {
+        this(type, options, /* mayHaveBadRows= */ false);
+    }
+
+    /** Only a scan can split a file with bad rows: {@link CsvBoundaries} assumes valid ones. */
+    public CsvFormat(Class<T> type, CsvOptions options, boolean mayHaveBadRows) {
+        this.mayHaveBadRows = mayHaveBadRows;
         this.type = type;
         this.options = options;
         this.parser = new RowParser<>(type);
@@ -47,7 +54,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
 
     @Override
     public boolean isSplittable() {
-        return options.isSplittable();
+        return options.isSplittable() && !mayHaveBadRows;
     }
 
     @Override
@@ -67,7 +74,7 @@ public final class CsvFormat<T> implements InputFormat<T> {
                 return;
             }
             // Only the first split can tell the lines before the header from rows.
-            if (split.isWholeFile() || !header.isAtFileStart()) {
+            if (split.isWholeFile() || !header.isAtFileStart() || lacksQuoteState(split)) {
                 if (split.isFirst()) {
                     readRows(split, rows, header, output);
                 }
@@ -88,6 +95,15 @@ public final class CsvFormat<T> implements InputFormat<T> {
             }
             readRows(split, rows, header, output);
         }
+    }
+
+    /**
+     * A format that wraps this one need not have its scanner, and gzip cannot be read backwards.
+     */
+    private static boolean lacksQuoteState(FileSplit split) {
+        return split instanceof ObjectSplit stored
+                && stored.split().hasContentRange()
+                && split.countPrecedingRecords().isEmpty();
     }
 
     /** An earlier split owns the rows up to the next one that ends with a line feed. */

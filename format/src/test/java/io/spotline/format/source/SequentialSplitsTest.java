@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.spotline.api.CsvOptions;
+import io.spotline.api.Emitter;
+import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.TsvOptions;
@@ -96,6 +98,36 @@ class SequentialSplitsTest {
                 header + joinRecords(createRow));
     }
 
+    @Test
+    void readsCsvThroughAFormatThatLacksItsScanner() throws IOException {
+        InputFormat<Row> csv = new CsvFormat<>(Row.class, CsvOptions.DEFAULT);
+        InputFormat<Row> wrapper =
+                new InputFormat<>() {
+                    @Override
+                    public Class<Row> getRecordType() {
+                        return Row.class;
+                    }
+
+                    @Override
+                    public boolean isSplittable() {
+                        return true;
+                    }
+
+                    @Override
+                    public void readRecords(FileSplit split, Emitter<Row> output)
+                            throws IOException {
+                        csv.readRecords(split, output);
+                    }
+                };
+        String text =
+                "id,first,second\n"
+                        + joinRecords(index -> index + ",a,\"" + "\n1,b,c".repeat(9) + "\n\"\n");
+        SequentialFiles file =
+                new SequentialFiles(random, TestCompression.compressGzip(text.getBytes(UTF_8)));
+
+        assertThat(file.readRecords(wrapper, 50)).isEqualTo(file.readWholeFile(csv));
+    }
+
     private String generateCsvField(String separator) {
         if (random.nextBoolean()) {
             return "z" + separator.substring(1) + generateText("z\"", 6) + "z";
@@ -152,7 +184,7 @@ class SequentialSplitsTest {
                                         + qualities.get(random.nextInt(7))
                                         + "\n"));
         checkRejects(
-                new CsvFormat<>(Row.class, CsvOptions.DEFAULT),
+                new CsvFormat<>(Row.class, CsvOptions.DEFAULT, /* mayHaveBadRows= */ true),
                 "id,first,second\n"
                         + joinRecords(
                                 index ->

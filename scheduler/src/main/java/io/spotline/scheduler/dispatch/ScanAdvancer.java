@@ -61,7 +61,7 @@ public final class ScanAdvancer {
                 attempts.cancelAttempt(attempt);
             }
         }
-        if (!hasBacklog && fleet.getSlotCount() >= MIN_SLOT_COUNT) {
+        if (!hasBacklog && fleet.getSlotCount() >= MIN_SLOT_COUNT && fleet.hasIdleSlot()) {
             leaseNextTasks(jobs);
         }
     }

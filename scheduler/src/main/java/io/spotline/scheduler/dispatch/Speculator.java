@@ -15,7 +15,6 @@ import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.stream.Stream;
 
 /** Uses idle slots for second attempts of tasks that are slow or likely to be lost. */
@@ -53,7 +52,7 @@ public final class Speculator {
     /** Call after the dispatcher, so that a slot is idle only if no runnable task can use it. */
     public void launchDuplicates(List<JobRun> jobs, double unannouncedRate) {
         long nowMicros = outbox.getNowMicros();
-        if (nowMicros < nextScanMicros || !hasIdleSlot()) {
+        if (nowMicros < nextScanMicros || !fleet.hasIdleSlot()) {
             return;
         }
         long intervalMicros =
@@ -163,10 +162,5 @@ public final class Speculator {
         return attempt.worker.isDraining
                 && attempt.pieceIntervalMicros == 0
                 && endMicros > attempt.worker.revocationMicros;
-    }
-
-    private boolean hasIdleSlot() {
-        NavigableSet<WorkerState> workers = fleet.getWorkersByLoad();
-        return !workers.isEmpty() && workers.first().load < workers.first().slotCount;
     }
 }

@@ -111,6 +111,11 @@ public final class Fleet {
         return workersById.size();
     }
 
+    public boolean hasIdleSlot() {
+        NavigableSet<WorkerState> workers = getWorkersByLoad();
+        return !workers.isEmpty() && workers.first().load < workers.first().slotCount;
+    }
+
     public int getSlotCount() {
         return slotCount;
     }

@@ -357,14 +357,18 @@ public final class AttemptSplitter {
     private static double computeCountAgeMicros(Task task, boolean hasBacklog) {
         double inputBytes = task.stage.inputEdges.estimateTaskBytes(task);
         double fixedMicros = LARGE_COUNT_AGE_MICROS * (hasBacklog ? LARGE_COUNT_AGE_FACTOR : 1);
-        if (task.stage.plan.hasSource()
-                && SourceSplits.isSequential(
-                        task.stage.plan.getSource().getTasks(task.index).getSplitsList())) {
+        if (isSequential(task)) {
             fixedMicros /= LARGE_COUNT_AGE_FACTOR;
         }
         return Math.min(
                 COUNT_AGE_MICROS_PER_BYTE * inputBytes,
                 fixedMicros + LARGE_COUNT_AGE_MICROS_PER_BYTE * inputBytes);
+    }
+
+    private static boolean isSequential(Task task) {
+        return task.stage.plan.hasSource()
+                && SourceSplits.isSequential(
+                        task.stage.plan.getSource().getTasks(task.index).getSplitsList());
     }
 
     /** A head keeps its results in memory, so the rest of a long one moves to pieces. */
@@ -501,7 +505,7 @@ public final class AttemptSplitter {
                                             .count());
         }
         if (task.stage.plan.getDivision() != DivisionKind.DIVISION_KIND_BY_ORDINAL
-                || !task.stage.inputEdges.hasNarrowEdge()) {
+                || !(task.stage.inputEdges.hasNarrowEdge() || isSequential(task))) {
             return MAX_PART_COUNT;
         }
         double sendMicros =
