@@ -47,7 +47,7 @@ the alignment. Complete parts are therefore retained too, and copied before the 
 Some outputs depend on later operators, such as a combiner or a sort's key samples, and some stages are named after an operator that they do not run,
 such as a join's filter. `StageContent` lists the real dependencies. An aggregation's result function is left out of its combiner's.
 
-A changed program fails the job instead of rerunning the stage. Only workers see programs, and by then the reused stages are in the submission.
+Up to 0.4.0, a changed program failed the job, and a scan of its text found its dependencies. [Tracing](command-tracing.md) has replaced both.
 
 ## Results
 

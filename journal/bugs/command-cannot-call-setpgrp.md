@@ -4,7 +4,7 @@
 - **Symptom:** A Python tool that calls `os.setpgrp()` fails its job with `EPERM`; 0.3.0 completes it. For the same reason the program `setsid` forks, so
   `bash -c 'setsid tool'` has status 0 even if the tool fails.
 - **Cause:** The command itself [leads its session](commands-share-the-workers-process-group.md).
-- **Fix:** None. The leader must be a wrapper that waits for the command, and each one that was tried in a shell changes all other commands:
+- **Fix:** `bash -p` with traps [leads the session](../command-tracing.md), and waits for the command. These wrappers change all other commands:
 
   | Wrapper | Defect |
   | --- | --- |
@@ -12,5 +12,4 @@
   | `flock` | It dies from the command's `kill 0`, so `trap "" TERM; kill 0` has status 143. |
   | `timeout --foreground 0` | It permits the calls, but forwards signals, so the trap of a `kill 0` runs twice. |
 
-  `bash -p -c` with traps was not tried. It forwards no signal, so the signal tests of `CommandIsolationTest` would have to change too.
-- **Test:** `CommandIsolationTest.permitsTheCommandToStartItsOwnSession` is expected to fail.
+- **Test:** `CommandIsolationTest.permitsTheCommandToStartItsOwnSession`.

@@ -1,0 +1,86 @@
+# Observing what a command depends on
+
+## Problem
+
+Release 0.4.0 guessed a command's dependencies from its text, with 52 regular expressions. Testers kept finding what no text names: a path on the standard input, an installed
+package, a computed name. Each gave a stale result in a completed job. A change that the scan did find failed the resumed job, which an unattended night cannot answer.
+
+## Mechanism
+
+A prototype compared the options on a loaded machine (measured, median ms):
+
+| Option | Python with imports (49 plain) | 1,000 processes (923) | Verdict |
+| --- | --- | --- | --- |
+| **ptrace, with a seccomp `RET_TRACE` filter** | 88 | 1,383 | Chosen. |
+| Seccomp notification | 85 | 1,263 | A signal makes `stat` fail with `EINTR`: `[ -f /etc/passwd ]` was false 348 times in 20,000. |
+| Landlock | 52 | 885 | Records nothing, and hides no `stat`. |
+| `strace --seccomp-bpf` | 83 | 1,607 | Misses interpreters. |
+
+The filter is injected into the stopped child. Installing it on the spawning thread would need no registers, but the child's `execve` would get `ENOSYS` before a tracer could attach.
+aarch64 is untraced: its table is easy to check, but no machine was available to run the injection.
+
+**Launch.** A session leader cannot call `setsid()`, so `bash -p` leads the session and the command is its child. dash drops exported functions and names such as `a.b`; `-p` passes them on
+and reads no `BASH_ENV`. The price is that `kill -- -$$` fails again, as in 0.3.0: a process cannot both lead a group and start a session. `exec` keeps `ru_maxrss`, so the leader reports the JVM's peak.
+Only the tracer, which waits for the child itself, gets the command's own.
+
+**ptrace is not transparent.** The kernel discards an ignored signal, such as SIGCHLD, unless the process is traced. It then shortens a blocking `write` and fails `epoll_wait` with `EINTR`.
+`IgnoredSignals` restarts or continues those calls. A short `writev`, `splice` or socket call is not continued.
+
+## Rules that trade reuse against proof
+
+| Question | Rule | Rejected |
+| --- | --- | --- |
+| Does a modification time count? | If a program examines the file without reading it, or selects times in `statx`. | Always: `ld.so.cache` and cloned scripts have new times on every worker, so nothing would be reused. Only if no process reads it: `find -newer \| xargs cat` was stale. |
+| A private file created in `/tmp` | No dependency. | Its absence: every `mktemp` would give each task its own record, and a leaked file would prevent reuse. |
+| `__pycache__` | The source stands for an entry that Python checks against it. | `PYTHONDONTWRITEBYTECODE` slows commands, and entries from other workers still differ. |
+| Variables | All, as one PBKDF2 digest, with 8 bits each to name a difference. | One PBKDF2 digest each takes 150 ms per variable on a cold JVM. |
+| `TMPDIR` | Only if a dependency is below it. | Always: `spotline run` has a new one each time, and reused nothing. |
+| A socket | Unproven at `connect` or `bind`, or if it is not a stream. | At `socket`: a JVM probes for IPv6 that way. |
+
+**Undecidable.** `tar` and `cat` make the same calls on a file, `open`, `fstat` and `read`, and only one of them prints its time. No tracer sees which bytes of a result a program uses, nor the clock,
+which it reads without a system call. The manual lists these as assumptions.
+
+## The record and its check
+
+Each attempt stores its record under its digest, so a stage's completion replicates only the distinct digests: 3 records of 7 KB for the 214 tasks with commands of the sequencing example, before it had branches.
+Records need no merging: if two tasks saw different versions of a file, no worker confirms both. Functions' reads use the same record.
+
+A resumed job applies no reused stage before its `dependency_changes` record, which lists the stages that no worker confirmed. Revoking a stage later would mean undoing completions in the scheduler
+and deleting partitions with equal keys on the workers. For that reason a differing *sample* still fails the job.
+
+The leader asks one worker and then doubles, because 800 workers would each hash the same reference. The first version waited for every expected worker, which on a spot fleet is forever. The search now ends after a minute.
+
+## Java code that a library finds by name
+
+Counting the whole jar for every stage with a library would rerun the alignment after any edit. Instead, probes report a library's `Class.forName`, `loadClass` or `readObject`, and only
+a stage for which that found an own name depends on the whole jar.
+
+## A file that changes without a new change time
+
+A write through a shared mapping sets the change time only when it dirties a clean page. Content digests are therefore cached per job and per check, and not per worker. Before a file is pinned by its times,
+`fdatasync` cleans its pages, for 0.07 ms if they are clean. tmpfs never cleans a page, so there only a digest could tell, which a submission cannot afford for terabytes.
+
+## Cost
+
+Measured with `spotline run` of the sequencing example on 2 workers of 2 slots, alternating `--retain 0`, which does not trace, with the default. The 32-core VM was shared, at a load average of 9 to 35.
+
+| Input | Pairs of runs | Mean compute, untraced | Traced | Added | Single pairs |
+| --- | --- | --- | --- | --- | --- |
+| 4 samples of 50,000 pairs, before the filter skipped `fstat` | 5 | 98.7 s | 101.9 s | 3.3% | -6% to +9% |
+| The same, after | 5 | 95.6 s | 97.8 s | 2.3% | -4% to +15% |
+| 2 samples of 200,000 pairs | 3 | 222.1 s | 225.5 s | 1.5% | -7% to +7% |
+
+The noise exceeds the effect, so the goal of 2% is neither shown nor refuted; the smallest input probably misses it. The cost is per process: 10 ms for a shell, and 20 to 25 ms for a pipeline of
+bcftools and samtools (medians of 200 alternations).
+
+| Change, for that pipeline | Effect |
+| --- | --- |
+| One `lstat` per path and stop | The handler's time fell from 18 to between 10 and 15 ms. The guess that it dominated was wrong: without any decoding, 24 of 28 ms remain. |
+| `fstat` passes the filter | 176 stops instead of 251, and 28 ms instead of 31. Letting every call with `AT_EMPTY_PATH` pass is simpler, but would miss one that has a path. |
+| Polling `wait4` for 150 µs after each stop | 17 ms instead of 25. Rejected: it needs an idle core, which a busy worker lacks. |
+
+## Open
+
+- A stop costs about 100 µs in this VM, so a command that makes thousands of lookups in a short life, such as a Python start, takes three times as long.
+- A file that is created with a fixed name and kept, such as that of `flock`, was absent for the first task, so its stage runs again.
+- A stage whose tasks all have different records makes the checking worker read one object per task.
