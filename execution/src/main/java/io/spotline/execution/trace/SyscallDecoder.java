@@ -32,10 +32,11 @@ final class SyscallDecoder {
     private static final int RESOLVE_IN_ROOT = 0x10;
     private static final int RENAME_EXCHANGE = 2;
     private static final int STATX_MTIME = 0x40;
+    private static final int STATX_INO = 0x100;
     private static final int STATX_BASIC_STATS = 0x7ff;
 
-    /** STATX_NLINK, STATX_ATIME, STATX_CTIME and STATX_BTIME. */
-    private static final int STATX_INODE_FIELDS = 0x8a4;
+    /** STATX_NLINK, STATX_ATIME, STATX_CTIME, STATX_BLOCKS and STATX_BTIME. */
+    private static final int STATX_INODE_FIELDS = 0xca4;
 
     private static final int AF_UNIX = 1;
     private static final int SOCKET_TYPE_MASK = 0xf;
@@ -87,6 +88,9 @@ final class SyscallDecoder {
                 && path == null
                 && isEmptyString(pid, arguments[1])) {
             FstatSites.addCall(pid, info.instructionAddress(), arguments[1]);
+        }
+        if (syscall.operation() == Operation.STATX) {
+            decodeSelectedFields(pid, path, arguments);
         }
         return path == null ? null : decodePathCall(pid, syscall, arguments, path);
     }
@@ -148,11 +152,7 @@ final class SyscallDecoder {
                     recorder.recordStatus(
                             pid, path, (secondNextArgument & AT_SYMLINK_NOFOLLOW) == 0);
             case STATX ->
-                    decodeStatx(
-                            pid,
-                            path,
-                            (nextArgument & AT_SYMLINK_NOFOLLOW) == 0,
-                            secondNextArgument);
+                    recorder.recordStatus(pid, path, (nextArgument & AT_SYMLINK_NOFOLLOW) == 0);
             case ACCESS -> recorder.recordLookup(pid, path, true, DEPENDENCY_KIND_PERMISSIONS);
             case READ_ATTRIBUTES ->
                     recorder.recordLookup(pid, path, true, DEPENDENCY_KIND_EXTENDED_ATTRIBUTES);
@@ -162,17 +162,26 @@ final class SyscallDecoder {
         return null;
     }
 
-    /** A caller that selects its fields, as stat and ls do, shows that it uses the times. */
-    private void decodeStatx(int pid, Path path, boolean followsLink, long mask)
+    /** A caller that selects its fields, as stat and ls do, shows that it uses them. */
+    private void decodeSelectedFields(int pid, @Nullable Path path, long[] arguments)
             throws IOException {
-        recorder.recordStatus(pid, path, followsLink);
-        if ((mask & STATX_BASIC_STATS) != STATX_BASIC_STATS) {
-            if ((mask & STATX_MTIME) != 0) {
-                recorder.recordLookup(pid, path, followsLink, DEPENDENCY_KIND_MODIFICATION_TIME);
-            }
-            if ((mask & STATX_INODE_FIELDS) != 0) {
-                recorder.recordLookup(pid, path, followsLink, DEPENDENCY_KIND_INODE);
-            }
+        long mask = arguments[3];
+        if ((mask & STATX_BASIC_STATS) == STATX_BASIC_STATS) {
+            return;
+        }
+        Path target = path == null ? resolveName(pid, (int) arguments[0], "") : path;
+        boolean followsLink = (arguments[2] & AT_SYMLINK_NOFOLLOW) == 0;
+        Path file = target == null ? null : recorder.recordLookup(pid, target, followsLink);
+        if (file == null) {
+            return;
+        }
+        if ((mask & STATX_MTIME) != 0) {
+            recorder.recordLookup(pid, file, followsLink, DEPENDENCY_KIND_MODIFICATION_TIME);
+        }
+        // A recursive ls detects cycles by the inode numbers of directories.
+        if ((mask & STATX_INODE_FIELDS) != 0
+                || ((mask & STATX_INO) != 0 && !Files.isDirectory(file))) {
+            recorder.recordLookup(pid, file, followsLink, DEPENDENCY_KIND_INODE);
         }
     }
 

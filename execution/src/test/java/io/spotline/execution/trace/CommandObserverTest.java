@@ -93,6 +93,8 @@ class CommandObserverTest {
                 "cat ~/data/current; stat -Lc %Y ~/data/current -> touch -d yesterday data/current",
                 "find ~/data -name '*_?.txt' -newermt 2001-01-01 | xargs cat -> touch -d 2000-01-01 data/panel_1.txt",
                 "test ~/data/panel_2.txt -ot ~/data/current || exec cat ~/data/panel_?.txt -> touch -d tomorrow data/current",
+                "stat -c %Y - <~/data/current -> touch -d yesterday data/current",
+                "stat -c %i ~/bin/tool -> cp -p bin/tool copy; mv copy bin/tool",
                 "stat -c %h ~/data/panel_1.txt -> ln data/panel_1.txt logs",
                 "cat ~/data/current -> ln -sf panel_2.txt data/current",
                 "readlink ~/release -> ln -sfn config release",
@@ -184,7 +186,7 @@ class CommandObserverTest {
                 "D=$(mktemp -d); cat ~/data/current >$D/copy; mkfifo $D/fifo; ls -l $D; rm -r $D",
                 "diff <(cat ~/data/current) /dev/stdin; head -c1 /dev/urandom /proc/meminfo; nproc",
                 "yes | head -1; timeout 0.05 sh -c 'while :; do cat ~/data/current; done' >/dev/null; :",
-                "tool; wrapper; perl -MLab -e 1",
+                "ls -R ~/perl; tool; wrapper; perl -MLab -e 1",
                 "python3 -c 'import lab, multiprocessing, tempfile; tempfile.TemporaryFile(); multiprocessing.Pool(2).map(abs, [1])'"
             })
     void staysValidOnANewWorker(String script) throws Exception {
