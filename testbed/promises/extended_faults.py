@@ -270,7 +270,9 @@ class ExtendedFaults(ClusterFaults):
             ]
             if not paths:
                 raise ResourceBusyError
-            self.record_fault("output_damage", [], len(paths))
+            self.recorder.record_event(
+                Fault("output_damage", time.time(), [match[1]], len(paths))
+            )
             for path in paths:
                 action = self.generator.choice(["corrupt", "corrupt", "delete", "move"])
                 with contextlib.suppress(FileNotFoundError):

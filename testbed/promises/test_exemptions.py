@@ -41,6 +41,14 @@ class ExemptionTest(HistoryTestCase):
         self.decisions[0].records.append(record | {"stage": 0})
         self.assert_no_violation("no_rollback")
 
+    def test_excuses_a_rollback_only_after_damage_to_the_own_output(self) -> None:
+        self.events.append(ProcessEvent("worker1-1", "start", 14))
+        self.events.append(TaskEvent("job", "probe-read", 0, "start", 15, "worker1-1"))
+        for time, job_id in ((14, "another job"), (16, JOB_ID)):
+            damage = Fault("output_damage", time, [job_id])
+            self.assert_violation("no_rollback", "ran on the later", damage)
+        self.assert_no_violation("no_rollback", Fault("output_damage", 14, [JOB_ID]))
+
     def test_excuses_only_the_corrupt_object_after_its_corruption(self) -> None:
         self.restore.status, self.deletion.end = 404, 15
         for path, time in ((CHECKPOINT.replace("/0-", "/1-"), 13), (CHECKPOINT, 15.5)):

@@ -193,6 +193,11 @@ def get_corruption_time(timeline: Timeline, job: Job, stage: int) -> float:
                 if path in paths or job.is_checkpoint_object(path, stage)
             ),
             *(
+                fault.time
+                for fault in timeline.select_faults("output_damage")
+                if not job.list_consumers(stage) and fault.targets[0] in job.ids
+            ),
+            *(
                 get_corruption_time(timeline, job, consumer)
                 for consumer in job.list_consumers(stage)
             ),
