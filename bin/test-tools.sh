@@ -9,7 +9,7 @@ readonly JDK_PACKAGE=openjdk-$REQUIRED_JAVA_VERSION-jdk-headless
 # Each entry is a program or a library, and its Debian package.
 readonly DEBIAN_TOOLS=(
   git:git mvn:maven python3:python3 shellcheck:shellcheck ip:iproute2
-  bwa:bwa samtools:samtools bcftools:bcftools bgzip:tabix zstd:zstd bzip2:bzip2 xz:xz-utils
+  bwrap:bubblewrap bwa:bwa samtools:samtools bcftools:bcftools bgzip:tabix zstd:zstd bzip2:bzip2 xz:xz-utils
   chromium:chromium chromedriver:chromium-driver
   libisal.so.2:libisal2 faketime/libfaketimeMT.so.1:libfaketime
 )

@@ -25,6 +25,7 @@ mount_instance_store() {
 }
 
 dnf install --assumeyes java-25-amazon-corretto-devel
+dnf install --assumeyes bubblewrap || echo "without bubblewrap, commands can use no environment" >&2
 useradd --system --create-home spotline
 mkdir /etc/spotline
 aws s3 cp "s3://$release_bucket/credentials.tar.gz" - | tar -xz -C /etc/spotline

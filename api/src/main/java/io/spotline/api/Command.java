@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 
 /**
  * An external program for {@link Dataset#pipe} and {@link KeyedDataset#pipeByKey}. It must be
- * installed on every worker or be a side file, and its output must depend only on its input, except
- * {@link #withNondeterministicOutput}.
+ * installed on every worker, or be a side file or part of an environment, and its output must
+ * depend only on its input, except {@link #withNondeterministicOutput}.
  *
  * @param arguments the program and its arguments, which no shell interprets
  * @param sideFileGlobs files that the program finds, read-only, in its working directory
@@ -19,6 +19,7 @@ import java.util.function.Consumer;
  * @param sideDirectories trees of files that the program finds in its working directory
  * @param isTraced whether the files that the program reads are recorded, for reuse of its results
  * @param isDeterministic whether the output depends only on the input
+ * @param environmentUri see {@link #withEnvironment}; empty for the worker's own programs
  */
 public record Command(
         List<String> arguments,
@@ -29,7 +30,8 @@ public record Command(
         Duration timeout,
         List<SideDirectory> sideDirectories,
         boolean isTraced,
-        boolean isDeterministic) {
+        boolean isDeterministic,
+        String environmentUri) {
     public static final long DEFAULT_BATCH_BYTES = 256 << 20;
 
     /** The files below {@code uri}, which a program finds in the subdirectory {@code name}. */
@@ -86,7 +88,8 @@ public record Command(
                 timeout,
                 List.of(),
                 /* isTraced= */ true,
-                /* isDeterministic= */ true);
+                /* isDeterministic= */ true,
+                "");
     }
 
     /** A command with one core, no reserved memory and no timeout. */
@@ -112,6 +115,18 @@ public record Command(
     /** Like {@link #withSideDirectory(String)}, under another {@code name}. */
     public Command withSideDirectory(String uri, String name) {
         return createCopy(copy -> copy.sideDirectories.add(new SideDirectory(uri, name)));
+    }
+
+    /**
+     * Runs the program in the output of {@code conda-pack}, or in the tar archive of an OCI image.
+     * The archive is pinned and distributed like a side file. Workers need {@code bwrap} and {@code
+     * tar}.
+     */
+    public Command withEnvironment(String uri) {
+        if (uri.isBlank()) {
+            throw new IllegalArgumentException("the environment's uri is empty");
+        }
+        return createCopy(copy -> copy.environmentUri = uri);
     }
 
     public Command withBatchBytes(long batchBytes) {
@@ -171,6 +186,7 @@ public record Command(
         Duration timeout = timeout();
         boolean isTraced = isTraced();
         boolean isDeterministic = isDeterministic();
+        String environmentUri = environmentUri();
 
         Command buildCommand() {
             return new Command(
@@ -182,7 +198,8 @@ public record Command(
                     timeout,
                     sideDirectories,
                     isTraced,
-                    isDeterministic);
+                    isDeterministic,
+                    environmentUri);
         }
     }
 }

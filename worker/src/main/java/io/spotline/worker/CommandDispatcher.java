@@ -1,6 +1,7 @@
 package io.spotline.worker;
 
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.environment.EnvironmentTools;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.DependencyCheck;
@@ -14,9 +15,11 @@ import io.spotline.protocol.message.Relays;
 import io.spotline.protocol.message.ScanProgress;
 import io.spotline.protocol.message.ShardOrder;
 import io.spotline.protocol.message.SideFilePeers;
+import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.transport.Inventories;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.worker.attempt.TaskAttempt;
@@ -266,6 +269,17 @@ public final class CommandDispatcher {
                 // A failure is reported by the first task, which loads the job again.
                 job.loadJob(_ -> {});
             }
+        }
+        if (start.getGraph().getStagesList().stream().anyMatch(Stage::getUsesEnvironment)) {
+            context.loop()
+                    .runBlocking(
+                            EnvironmentTools::findFault,
+                            fault ->
+                                    services.events()
+                                            .reportEvent(
+                                                    WorkerEvent.newBuilder()
+                                                            .setEnvironmentFault(
+                                                                    fault.orElse(""))));
         }
         if (start.hasReuseOrder()) {
             retainedFiles.reuseFiles(job, start.getReuseOrder());

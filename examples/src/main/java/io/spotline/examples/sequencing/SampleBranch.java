@@ -139,7 +139,7 @@ record SampleBranch(Sample sample, Settings settings) {
                 .named("regions")
                 .keyBy(String.class, RegionRead::region)
                 .<RegionCalls>pipeByKey(
-                        settings.createScriptWithFasta(CALL_SCRIPT),
+                        settings.createBcftoolsScript(CALL_SCRIPT),
                         RegionCalls.class,
                         (region, regionReads, call, output) -> {
                             writeSamFile(call, regionReads, RegionRead::read);

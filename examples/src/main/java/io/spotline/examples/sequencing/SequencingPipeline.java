@@ -78,7 +78,7 @@ public final class SequencingPipeline implements Job {
                 .union(calls)
                 .keyBy(String.class, RegionCalls::region)
                 .<VcfItem>pipeByKey(
-                        settings.createScriptWithFasta(MERGE_SCRIPT),
+                        settings.createBcftoolsScript(MERGE_SCRIPT),
                         VcfItem.class,
                         (_, regionCalls, call, output) -> {
                             writeGvcfFiles(call, regionCalls, settings);

@@ -20,7 +20,9 @@ record Settings(
         int regionLength,
         int alignerCoreCount,
         long alignerMemoryBytes,
-        Duration commandTimeout) {
+        Duration commandTimeout,
+        String environment,
+        boolean writesDates) {
 
     static Settings readSettings(Pipeline pipeline) {
         String reference = pipeline.getArgument("reference");
@@ -31,7 +33,9 @@ record Settings(
                 readCount(pipeline, "region_length", 50_000),
                 readCount(pipeline, "aligner_cores", 1),
                 (long) readCount(pipeline, "aligner_memory_mib", 256) << 20,
-                Duration.ofMinutes(readCount(pipeline, "command_timeout_minutes", 120)));
+                Duration.ofMinutes(readCount(pipeline, "command_timeout_minutes", 120)),
+                pipeline.getArgument("environment", ""),
+                readFlag(pipeline, "bcftools_dates"));
     }
 
     SamHeader createHeader(String sample) {
@@ -59,18 +63,33 @@ record Settings(
 
     /** The arguments of {@code runCommand} become the script's {@code $1}, {@code $2} and so on. */
     Command createScript(String script) {
-        return Command.create("bash", "-o", "pipefail", "-c", script, "bash")
-                .withTimeout(commandTimeout);
+        Command command =
+                Command.create("bash", "-o", "pipefail", "-c", script, "bash")
+                        .withTimeout(commandTimeout);
+        return environment.isEmpty() ? command : command.withEnvironment(environment);
     }
 
-    /** Like {@link #createScript}, for a script that reads {@link #getLocalFasta}. */
-    Command createScriptWithFasta(String script) {
-        return createScript(script).withSideFiles(reference + "{,.fai}");
+    /** Like {@link #createScript}, for bcftools, which reads {@link #getLocalFasta}. */
+    Command createBcftoolsScript(String script) {
+        Command command =
+                writesDates
+                        ? createScript(script.replace(" --no-version", ""))
+                                .withNondeterministicOutput()
+                        : createScript(script);
+        return command.withSideFiles(reference + "{,.fai}");
     }
 
     /** Returns the reference's path in a command's working directory. */
     String getLocalFasta() {
         return "./" + reference.substring(reference.lastIndexOf('/') + 1);
+    }
+
+    private static boolean readFlag(Pipeline pipeline, String name) {
+        String value = pipeline.getArgument(name, "false");
+        if (!value.matches("true|false")) {
+            throw new IllegalArgumentException(name + "=" + value + " must be true or false");
+        }
+        return value.equals("true");
     }
 
     private static int readCount(Pipeline pipeline, String name, int defaultValue) {

@@ -3,6 +3,7 @@ package io.spotline.execution.pipe;
 import io.spotline.api.Command;
 import io.spotline.api.Emitter;
 import io.spotline.api.InputFormat;
+import io.spotline.execution.environment.PackedEnvironment;
 import io.spotline.execution.external.Dependencies;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.task.ChecksummedFile;
@@ -33,6 +34,7 @@ final class CommandDirectory implements Closeable {
     private final Path root;
     private final Path workingDirectory;
     private final SideFiles sideFiles;
+    private final @Nullable PackedEnvironment packedEnvironment;
     private final @Nullable CommandObserver observer;
     private @Nullable CommandProcess process;
     private @Nullable ChecksummedFile standardOutput;
@@ -47,13 +49,16 @@ final class CommandDirectory implements Closeable {
         workingDirectory = Files.createDirectory(root.resolve("work"));
         sideFiles = SideFiles.getFiles(context, command);
         sideFiles.linkFiles(workingDirectory);
+        packedEnvironment = sideFiles.findEnvironment().orElse(null);
         TaskEnvironment environment = context.task().getEnvironment();
         observer =
                 environment.isJobResumable() && command.isTraced()
                         ? new CommandObserver(
                                 environment.getDependencyDigester(),
-                                List.of(root),
-                                /* hasSandbox= */ false)
+                                packedEnvironment == null
+                                        ? List.of(root)
+                                        : List.of(root, packedEnvironment.getPinnedDirectory()),
+                                /* hasSandbox= */ packedEnvironment != null)
                         : null;
     }
 
@@ -86,6 +91,7 @@ final class CommandDirectory implements Closeable {
         context.task().startSignalSentinel();
         process =
                 new CommandProcess(
+                        createLauncherArguments(),
                         arguments,
                         variables,
                         observer,
@@ -99,6 +105,14 @@ final class CommandDirectory implements Closeable {
                         environment::isCancelled,
                         environment::recordActivity);
         return process;
+    }
+
+    private List<String> createLauncherArguments() throws IOException {
+        return packedEnvironment == null
+                ? List.of()
+                : packedEnvironment.createLauncherArguments(
+                        workingDirectory.toRealPath(),
+                        Files.createDirectories(root.resolve("tmp")).toRealPath());
     }
 
     /** Ends the input of the process, and returns only if it succeeds on intact side files. */

@@ -79,6 +79,7 @@ final class CommandProcess implements Closeable {
     private long polledOutputBytes;
 
     CommandProcess(
+            List<String> launcherArguments,
             List<String> arguments,
             Map<String, String> environment,
             @Nullable CommandObserver observer,
@@ -103,7 +104,7 @@ final class CommandProcess implements Closeable {
         try {
             this.process =
                     session.startProcess(
-                            arguments,
+                            Stream.concat(launcherArguments.stream(), arguments.stream()).toList(),
                             environment,
                             observer == null ? null : observer.createTracer());
         } catch (IOException exception) {

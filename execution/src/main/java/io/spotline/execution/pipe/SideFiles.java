@@ -1,6 +1,8 @@
 package io.spotline.execution.pipe;
 
 import io.spotline.api.Command;
+import io.spotline.execution.environment.InvalidEnvironmentException;
+import io.spotline.execution.environment.PackedEnvironment;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.operator.StageReaders;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** The side files of one command: a copy of each of its sets. */
@@ -44,6 +47,8 @@ public final class SideFiles {
                 }
             }
             output.emit(new ContentDigest(copy.getContentDigest()));
+        } catch (InvalidEnvironmentException exception) {
+            throw context.recordFailure(null, exception);
         } catch (IOException exception) {
             task.checkCancellation();
             throw task.recordIoFailure(exception);
@@ -61,6 +66,12 @@ public final class SideFiles {
                     createSource(
                             StorageUris.escapeGlob(directory.uri()),
                             SideFileOptions.newBuilder().setDirectoryName(directory.name())));
+        }
+        if (!command.environmentUri().isEmpty()) {
+            sources.add(
+                    createSource(
+                            StorageUris.escapeGlob(command.environmentUri()),
+                            SideFileOptions.newBuilder().setIsEnvironment(true)));
         }
         return sources;
     }
@@ -110,8 +121,14 @@ public final class SideFiles {
 
     void linkFiles(Path workingDirectory) throws IOException {
         for (SideFileCopy copy : copies) {
-            copy.linkFiles(workingDirectory);
+            if (!copy.getSet().isEnvironment()) {
+                copy.linkFiles(workingDirectory);
+            }
         }
+    }
+
+    Optional<PackedEnvironment> findEnvironment() {
+        return copies.stream().flatMap(copy -> copy.findEnvironment().stream()).findFirst();
     }
 
     /** Throws if a file is damaged; the next task then gets a new copy. */

@@ -68,6 +68,9 @@ final class CommandNodes {
                         ? ""
                         : ", sideDirectories=" + command.sideDirectories())
                 + (command.isDeterministic() ? "" : ", nondeterministic")
+                + (command.environmentUri().isEmpty()
+                        ? ""
+                        : ", environment=" + command.environmentUri())
                 + "]";
     }
 

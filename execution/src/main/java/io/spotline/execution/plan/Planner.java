@@ -145,7 +145,9 @@ final class Planner {
 
     private static StageBuilder planRead(Node node, Operation.Read read) {
         StageBuilder stage = new StageBuilder(node, read.reader());
-        stage.stage.setSource(read.source());
+        stage.stage
+                .setSource(read.source())
+                .setUsesEnvironment(read.source().getSideFiles().getIsEnvironment());
         return stage;
     }
 

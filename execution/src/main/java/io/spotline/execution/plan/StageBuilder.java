@@ -111,6 +111,7 @@ final class StageBuilder {
     /** Call for each command; {@code isReader} if the stage's reader runs it. */
     void addCommand(Command command, boolean isReader) {
         stage.setIsNondeterministic(!command.isDeterministic());
+        stage.setUsesEnvironment(stage.getUsesEnvironment() || !command.environmentUri().isEmpty());
         if (firstCommand == null) {
             firstCommand = command;
             hasReaderCommand = isReader;

@@ -2,6 +2,7 @@ package io.spotline.execution.sidefile;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.execution.environment.PackedEnvironment;
 import io.spotline.format.source.SideFileSet;
 import io.spotline.format.source.SideFileSet.Extent;
 import io.spotline.protocol.message.InputSplit;
@@ -19,7 +20,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a {@link SideFileSet} on the local disk, with the digest of each chunk in memory.
@@ -55,6 +58,7 @@ public final class SideFileCopy {
 
     private final long[] verifiedEventCounts;
     private volatile long contentDigest;
+    private volatile @Nullable PackedEnvironment environment;
     private volatile boolean isDamaged;
 
     /** Creates {@code directory} with empty files. */
@@ -81,7 +85,7 @@ public final class SideFileCopy {
     }
 
     public Path getFile(int fileIndex) {
-        return directory.resolve(set.getPath(fileIndex));
+        return directory.resolve(set.isEnvironment() ? "archive" : set.getPath(fileIndex));
     }
 
     public synchronized BitSet listStoredChunks() {
@@ -174,7 +178,10 @@ public final class SideFileCopy {
         return file;
     }
 
-    /** Makes the files read-only, and verifies them once. Call when all chunks are stored. */
+    /**
+     * Makes the files read-only, verifies them once, and unpacks an environment. Call when all
+     * chunks are stored.
+     */
     public void sealFiles() throws IOException {
         HashStream64 hash = Hashing.xxh3_64().hashStream();
         synchronized (watches) {
@@ -187,6 +194,15 @@ public final class SideFileCopy {
         }
         verifyChunks(0, chunkDigests.length);
         contentDigest = hash.putLongs(chunkDigests).getAsLong();
+        if (set.isEnvironment()) {
+            environment =
+                    PackedEnvironment.unpackArchive(
+                            getFile(0), set.getFile(0).getUri(), directory.resolve("unpacked"));
+        }
+    }
+
+    public Optional<PackedEnvironment> findEnvironment() {
+        return Optional.ofNullable(environment);
     }
 
     private static void resetAttributes(Path file) throws IOException {

@@ -391,6 +391,7 @@ class PipeTest {
             throws IOException {
         Path outputFile = directory.resolve("stdout");
         return new CommandProcess(
+                List.of(),
                 List.of("sh", "-c", script),
                 System.getenv(),
                 null,

@@ -67,7 +67,14 @@ public final class SideFilePlanner {
         Set<String> paths = new HashSet<>();
         for (int stageIndex : SideFileStages.listSources(stages, inputStageIndex)) {
             SideFileSet set = new SideFileSet(stages.getStage(stageIndex).getSource());
-            for (int fileIndex = 0; fileIndex < set.getFileCount(); fileIndex++) {
+            if (set.isEnvironment() && set.getFileCount() > 1) {
+                throw new IllegalArgumentException(
+                        "the environment %s is a directory; pass its archive"
+                                .formatted(stages.getStage(stageIndex).getSource().getGlob()));
+            }
+            for (int fileIndex = 0;
+                    fileIndex < set.getFileCount() && !set.isEnvironment();
+                    fileIndex++) {
                 String path = set.getPath(fileIndex);
                 if (!StorageUris.isContainedPath(path) || !paths.add(path)) {
                     throw new IllegalArgumentException(

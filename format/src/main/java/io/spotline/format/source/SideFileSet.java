@@ -22,6 +22,7 @@ public final class SideFileSet {
     private final long[] startOffsets;
 
     private final long key;
+    private final boolean isEnvironment;
 
     /** {@code source} has its tasks. */
     public SideFileSet(Source source) {
@@ -39,7 +40,13 @@ public final class SideFileSet {
                     .putLong(file.getObjectLength())
                     .putString(LocalInputs.removeDigest(InputSplits.convertToObject(file)));
         }
-        key = hash.getAsLong();
+        isEnvironment = source.getSideFiles().getIsEnvironment();
+        key = hash.putBoolean(isEnvironment).getAsLong();
+    }
+
+    /** Returns whether the only file is an archive to unpack, which no working directory gets. */
+    public boolean isEnvironment() {
+        return isEnvironment;
     }
 
     /** Returns a value that is equal for sets with the same paths and pinned versions. */

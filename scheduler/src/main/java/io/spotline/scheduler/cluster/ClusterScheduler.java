@@ -271,6 +271,7 @@ public final class ClusterScheduler implements Scheduler {
                     components.sideFiles.sendPeers(worker, event.getRequestedSideFileKey());
             case DELETED_SIDE_FILE_KEY ->
                     components.sideFiles.removeCopy(worker, event.getDeletedSideFileKey());
+            case ENVIRONMENT_FAULT -> worker.setEnvironmentFault(event.getEnvironmentFault());
             case NEEDS_FORWARDERS -> components.lifecycle.sendForwarders(worker);
             case PEER_UNREACHABLE ->
                     components.health.recordLinkFailure(worker, event.getPeerUnreachable());

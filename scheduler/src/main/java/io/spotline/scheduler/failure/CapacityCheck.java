@@ -10,8 +10,9 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
- * Finds commands that state more cores or memory than any worker has. That is the job's error only
- * if no such worker is known to have existed: one that was revoked can be replaced.
+ * Finds commands that need more cores or memory than any worker has, or tools for their
+ * environment. The former is the job's error only if no such worker is known to have existed: one
+ * that was revoked can be replaced.
  */
 public final class CapacityCheck {
     /** The workers of a starting cluster register at different times. */
@@ -23,16 +24,21 @@ public final class CapacityCheck {
 
     /** Returns why {@code job} must fail, if a stage that has yet to complete can run nowhere. */
     public static Optional<Failure> findFailure(JobRun job, Fleet fleet, long nowMicros) {
-        // A new leader does not know the workers that were lost before it.
-        if (job.heavyStages.isEmpty()
-                || job.counters.getLeaderChangeCount() > 0
-                || nowMicros - job.submittedMicros < REGISTRATION_WAIT_MICROS
+        if (nowMicros - job.submittedMicros < REGISTRATION_WAIT_MICROS
                 || fleet.getWorkers().stream()
                         .allMatch(
                                 worker ->
                                         nowMicros - worker.startMicros
                                                 < REGISTRATION_WAIT_MICROS)) {
             return Optional.empty();
+        }
+        // A new leader does not know the workers that were lost before it.
+        if (job.counters.getLeaderChangeCount() > 0) {
+            return Optional.empty();
+        }
+        Optional<String> environmentFault = findEnvironmentFault(job, fleet);
+        if (environmentFault.isPresent()) {
+            return Optional.of(Failure.newBuilder().setMessage(environmentFault.get()).build());
         }
         return job.heavyStages.stream()
                 .filter(stage -> !stage.isCompleted())
@@ -53,6 +59,10 @@ public final class CapacityCheck {
 
     /** Returns why {@code job} is stalled if no worker may run one of its commands, or "". */
     static String findStallReason(JobRun job, Fleet fleet) {
+        return findEnvironmentFault(job, fleet).orElseGet(() -> findShortage(job, fleet));
+    }
+
+    private static String findShortage(JobRun job, Fleet fleet) {
         return job.heavyStages.stream()
                 .filter(
                         stage ->
@@ -72,6 +82,21 @@ public final class CapacityCheck {
                                                 + " are quarantined or do not reach the store"
                                         : describeShortage(stage, fleet))
                 .orElse("");
+    }
+
+    private static Optional<String> findEnvironmentFault(JobRun job, Fleet fleet) {
+        if (fleet.getWorkers().stream().anyMatch(worker -> worker.environmentFault.isEmpty())
+                || job.stages.getPlanStages().stream()
+                        .noneMatch(
+                                stage -> stage.plan.getUsesEnvironment() && !stage.isCompleted())) {
+            return Optional.empty();
+        }
+        return fleet.getWorkers().stream()
+                .findFirst()
+                .map(
+                        worker ->
+                                "no worker can run the environment of a command, which needs bwrap (the package bubblewrap), tar and permission to create namespaces. On %s: %s"
+                                        .formatted(worker, worker.environmentFault));
     }
 
     private static String describeShortage(StageRun stage, Fleet fleet) {

@@ -34,6 +34,9 @@ public final class WorkerState {
     /** The slots and the command memory. */
     public final Resources capacity;
 
+    /** Why the worker cannot run an environment; empty if it can, or has not checked. */
+    public String environmentFault = "";
+
     public final HeavyLoad heavyLoad;
     public final long startMicros;
 
@@ -169,9 +172,17 @@ public final class WorkerState {
         return jvmOwnerJobId == job.getJvmOwnerId() && !isChangingJvm;
     }
 
-    /** Returns whether the worker has the cores and the memory for one task of {@code stage}. */
+    public void setEnvironmentFault(String fault) {
+        environmentFault = fault;
+    }
+
+    /**
+     * Returns whether the worker has the cores, the memory and the tools for one task of {@code
+     * stage}.
+     */
     public boolean canHoldTask(StageRun stage) {
-        return !stage.demand.isHeavy() || stage.demand.countAttempts(capacity) > 0;
+        return (!stage.demand.isHeavy() || stage.demand.countAttempts(capacity) > 0)
+                && (environmentFault.isEmpty() || !stage.plan.getUsesEnvironment());
     }
 
     /** Returns whether the worker is probably still compiling its data path. */

@@ -3,6 +3,7 @@ package io.spotline.worker.job;
 import io.spotline.execution.JobFrames;
 import io.spotline.execution.Secrets;
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.environment.InvalidEnvironmentException;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.Stage;
@@ -127,11 +128,12 @@ public final class TaskFailures {
                     case ObjectChangedException _ -> FailureKind.FAILURE_KIND_FATAL;
                     case StoreUnavailableException _ -> FailureKind.FAILURE_KIND_STORE;
                     case StoreAccessDeniedException _ -> FailureKind.FAILURE_KIND_WORKER;
-                    case StorageException _ -> FailureKind.FAILURE_KIND_TASK;
+                    case StorageException _, InvalidEnvironmentException _ ->
+                            FailureKind.FAILURE_KIND_TASK;
                     default -> FailureKind.FAILURE_KIND_WORKER;
                 };
         String message =
-                cause instanceof StorageException
+                cause instanceof StorageException || cause instanceof InvalidEnvironmentException
                         ? String.valueOf(cause.getMessage())
                         : "I/O error on the worker: " + cause;
         return createFailure(kind, message, cause);

@@ -175,7 +175,7 @@ public final class SideFileCache {
 
     private SideFileCopy downloadCopy(Entry entry, StageKey stage, StoreReader store)
             throws IOException, InterruptedException {
-        reserveBytes(entry);
+        reserveBytes(entry, entry.set.getTotalBytes());
         SideFileCopy copy = new SideFileCopy(entry.set, entry.path);
         SideFileDownload download = new SideFileDownload(copy, stage, store, downloader, loop);
         synchronized (this) {
@@ -187,24 +187,31 @@ public final class SideFileCache {
         }
         download.downloadChunks(() -> loop.postAction(() -> requestPeers(entry)));
         copy.sealFiles();
+        if (entry.set.isEnvironment()) {
+            reserveBytes(entry, DataDirectory.measureTree(entry.path) - entry.set.getTotalBytes());
+        }
         return copy;
     }
 
-    private void reserveBytes(Entry entry) throws IOException {
-        long byteCount = entry.set.getTotalBytes();
+    private void reserveBytes(Entry entry, long byteCount) throws IOException {
         try {
             partitions.reserveBytes(byteCount, 1);
         } catch (DiskBudgetException exception) {
             throw new DiskBudgetException(
-                    "the side files do not fit: " + exception.getMessage(), byteCount);
+                    "the side files do not fit: " + exception.getMessage(),
+                    getReservedBytes(entry) + byteCount);
         }
         synchronized (this) {
             if (entry.isDeleted) {
                 partitions.releaseBytes(byteCount);
             } else {
-                entry.reservedBytes = byteCount;
+                entry.reservedBytes += byteCount;
             }
         }
+    }
+
+    private synchronized long getReservedBytes(Entry entry) {
+        return entry.reservedBytes;
     }
 
     private synchronized void requestPeers(Entry entry) {

@@ -28,6 +28,10 @@ import org.slf4j.LoggerFactory;
 final class SideFileDownload {
     private static final Logger LOG = LoggerFactory.getLogger(SideFileDownload.class);
     private static final int MAX_NEIGHBOR_COUNT = 8;
+
+    /** A first reply names only earlier workers, and the later ones would have no readers. */
+    private static final int MAX_NEIGHBORS_PER_REPLY = 2;
+
     private static final int MAX_STORE_READ_COUNT = 16;
     private static final int MAX_CHUNKS_PER_STORE_READ = 16;
     private static final Duration MIN_POLL_DELAY = Duration.ofMillis(10);
@@ -141,10 +145,13 @@ final class SideFileDownload {
 
     synchronized void addPeers(SideFilePeers peers) {
         hasStoreGrant = peers.getReadsStore();
+        int addedCount = 0;
         for (Peer peer : peers.getPeersList()) {
             Neighbor neighbor = new Neighbor(peer);
-            if (neighborsByWorkerId.size() < MAX_NEIGHBOR_COUNT
+            if (addedCount < MAX_NEIGHBORS_PER_REPLY
+                    && neighborsByWorkerId.size() < MAX_NEIGHBOR_COUNT
                     && neighborsByWorkerId.putIfAbsent(peer.getWorkerId(), neighbor) == null) {
+                addedCount++;
                 startThread(() -> readNeighbor(neighbor));
             }
         }
