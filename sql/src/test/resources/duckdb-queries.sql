@@ -4,6 +4,7 @@ SELECT count(*), count(a), sum(a), min(s), max(day), avg(b) FROM t0
 SELECT count(*) FROM t1, t2, t3
 SELECT 1, 'a', NULL, true, 1.50, 1e3, -2147483648, 9223372036854775807, 12345678901234567890123
 SELECT a + b::INT * 2, -a::BIGINT, c / 2, -7 / 2, -7 % 3, a % 2 FROM t1 WHERE c = 1 AND b::VARCHAR <> '4000000000'
+SELECT 4 & c + 1, 1 + c & 4, c & 1 = 0, c & 3 IN (1, 2), c & 3 BETWEEN 1 AND 2 FROM t1
 SELECT d * d, d::DECIMAL(20, 2) * d * d, d + 0.001, d - b, d % 2, d / 4, round(d, 1), round(d), floor(d), ceil(d), trunc(d), abs(d), sign(d) FROM t1
 SELECT sum(b), sum(d * d), avg(d), avg(a), sum(f), stddev(a), var_pop(f), corr(a, c), covar_samp(a, f), median(c) FROM t1
 SELECT d::INT, f::DECIMAL(5, 1), d::DECIMAL(30, 1), d::DOUBLE, a::DECIMAL(4, 2), d::VARCHAR, day::VARCHAR, (a > 0)::INT, a::BOOLEAN, f::REAL FROM t1

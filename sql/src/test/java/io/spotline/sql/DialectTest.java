@@ -65,6 +65,7 @@ class DialectTest {
                     SELECT approx_count_distinct(a), approx_count_distinct(s), approx_quantile(c, 1), count(*) FROM t1 => [6,6,4,40]
                     SELECT approx_count_distinct(a), approx_quantile(a, 0.5) FROM t0 => [0,null]
                     SELECT approx_count_distinct('r' || i) BETWEEN 95000 AND 105000, approx_quantile(i, 0.9) FROM generate_series(1, 100000) g(i) => [true,89600]
+                    SELECT sum(x * x) > 0 FROM (VALUES (99999999999999999999.5)) v(x) => [true]
                     SELECT abs('2'), abs(-3), abs(-4000000000), abs(-0.5::REAL), -(1.5), 1 + '2' => [2,3,4000000000,0.5,-1.5,3]
                     """)
     void followsPostgresql(String query, String expectedRow) throws Exception {

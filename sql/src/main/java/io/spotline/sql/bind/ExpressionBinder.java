@@ -321,7 +321,7 @@ record ExpressionBinder(
                 || call.getKind() == SqlKind.SAFE_CAST
                 || !(call.getOperator() instanceof SqlFunction
                         || name.equals("||")
-                        || name.equals("&"))) {
+                        || name.equals("<<"))) {
             throw context.createUnsupportedError(call);
         }
         return ScalarFunctions.createCall(name, bindExpressions(call.getOperandList()));

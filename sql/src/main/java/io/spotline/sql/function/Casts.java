@@ -126,7 +126,7 @@ public final class Casts {
         if (!convertsImplicitly(value.type(), type)) {
             throw new QueryException("expected %s, but found %s".formatted(type, value.type()));
         }
-        return castValue(value, type);
+        return widenValue(value, type);
     }
 
     /** Gives a literal without a context the type VARCHAR. */
@@ -136,9 +136,10 @@ public final class Casts {
 
     /** Converts to a type that holds all values, so no precision is checked. */
     public static Expression widenValue(Expression value, SqlType type) {
-        if (!(type instanceof Decimal target)
-                || value.type().equals(type)
-                || value.type() == UNKNOWN) {
+        if (value.type().equals(type)) {
+            return value;
+        }
+        if (!(type instanceof Decimal target) || value.type() == UNKNOWN) {
             return castValue(value, type);
         }
         int addedScale = target.scale() - getDecimalType(value).scale();

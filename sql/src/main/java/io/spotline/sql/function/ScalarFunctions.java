@@ -241,7 +241,8 @@ public final class ScalarFunctions {
         for (String name : List.of("cbrt", "sin", "cos", "tan", "atan")) {
             defineCall(name, StrictMath.class, name, DOUBLE, DOUBLE);
         }
-        defineCall("& bitand", Integers.class, "andBits", BIGINT, BIGINT, BIGINT);
+        // Script spells & as <<.
+        defineCall("<< bitand", Integers.class, "andBits", BIGINT, BIGINT, BIGINT);
         defineCall("bitor", Integers.class, "orBits", BIGINT, BIGINT, BIGINT);
     }
 

@@ -20,13 +20,14 @@ import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
 
 /**
- * The statements of a script, with the positions of their nodes. Calcite gets each query with three
+ * The statements of a script, with the positions of their nodes. Calcite gets each query with four
  * of PostgreSQL's forms respelled:
  *
  * <ul>
  *   <li>{@code x::type} as {@code x[CAST($cast AS type)]}, because Babel would cast all of {@code a
  *       + b::int};
  *   <li>{@code INTERVAL '1 day'} as a cast;
+ *   <li>{@code &} as {@code <<}, which has its precedence below {@code +};
  *   <li>{@code $name} as {@code ?}.
  * </ul>
  */
@@ -171,6 +172,8 @@ public final class Script {
                     && peekToken().isString()
                     && peekToken().text().matches("(?s).*[A-Za-z].*")) {
                 spelling = "CAST(" + tokens.get(tokenIndex++).text() + " AS \"interval\")";
+            } else if (token.matchesText("&")) {
+                spelling = "<<";
             } else if (token.matchesText("::")) {
                 spelling = "[CAST(" + CAST_MARKER + " AS";
                 castDepth = depth;
