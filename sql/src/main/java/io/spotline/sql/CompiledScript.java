@@ -46,7 +46,7 @@ public final class CompiledScript {
             if (outputs.isEmpty()) {
                 throw new QueryException("the script has no SELECT and no COPY");
             }
-            return new CompiledScript(outputs.stream().map(Optimizer::optimizeOutput).toList());
+            return new CompiledScript(Optimizer.optimizeOutputs(outputs));
         } catch (StackOverflowError _) {
             throw new QueryException("the script is nested too deeply");
         }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DialectTest {
     private static QueryChecker checker;
@@ -166,6 +167,24 @@ class DialectTest {
         try (LoadedJob job = checker.loadJob(checker.compileScript(query, Map.of()))) {
             return job.getStageGraph().getStageIdentitiesList();
         }
+    }
+
+    /** Which rows LIMIT keeps depends on the join's plan, and that on the columns in use. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH some_rows AS (%s) SELECT count(x.text) FROM some_rows x JOIN some_rows y USING (i)",
+                "SELECT count(text) FROM (%s) x WHERE (SELECT count(*) FROM t3 WHERE id < x.i) > 0",
+                "SELECT count(text) FROM (%s) x WHERE EXISTS (SELECT 1 FROM t3 WHERE id < x.i AND x.i < id + 1000000)"
+            })
+    void computesAnOrderSensitivePlanOnce(String template) throws Exception {
+        String rows =
+                "SELECT x.i, text FROM generate_series(1, 30000) x(i) JOIN (SELECT j, repeat('x', 200) || j AS text FROM generate_series(1, 30000) g(j)) y ON i = j LIMIT 50";
+        CompiledScript script = checker.compileScript(template.formatted(rows), Map.of());
+
+        assertThat(script.explainPlans()).contains("compute once");
+        assertThat(checker.queryLines(script, QueryChecker.DEFAULT_OPTIONS))
+                .containsExactly("[50]");
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.spotline.api.Branches;
 import io.spotline.api.Counter;
 import io.spotline.api.Dataset;
 import io.spotline.api.FileSink;
+import io.spotline.api.KeyedDataset;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.capture.OperatorFunctions;
 import io.spotline.execution.pipe.SideFiles;
@@ -55,6 +56,9 @@ final class Graph {
                     FileSink.class,
                     GraphFileSink.class,
                     GraphFileSink.Steps.class,
+                    KeyedDataset.class,
+                    OverlapJoin.class,
+                    ApproximateAggregates.class,
                     GraphKeyedDataset.class,
                     CommandNodes.class,
                     GraphScatter.class,

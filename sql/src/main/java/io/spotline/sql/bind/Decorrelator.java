@@ -9,6 +9,7 @@ import io.spotline.sql.plan.Operator;
 import io.spotline.sql.plan.Plan;
 import io.spotline.sql.plan.Plan.JoinKind;
 import io.spotline.sql.plan.QueryException;
+import io.spotline.sql.plan.Sharing;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.WindowCall;
 import io.spotline.sql.runtime.Windows;
@@ -47,10 +48,12 @@ final class Decorrelator {
 
     /** {@code base} has a superset of the rows of {@code left}, and perhaps fewer columns. */
     private Decorrelator(Plan left, Plan base, Plan right) {
-        this.left = left;
         correlated = right.findFreeColumns();
         correlated.retainAll(left.getColumns());
-        domainSource = base.getColumns().containsAll(correlated) ? base : left;
+        this.left = correlated.isEmpty() ? left : Sharing.shareIfOrderSensitive(left);
+        boolean hasBase =
+                !(this.left instanceof Plan.Shared) && base.getColumns().containsAll(correlated);
+        domainSource = hasBase ? base : this.left;
     }
 
     static Plan joinLateral(JoinKind kind, Plan left, Plan right, Expression condition) {
@@ -165,7 +168,7 @@ final class Decorrelator {
             }
             case Plan.Join join -> pushIntoJoin(join);
             case Plan.Union union -> pushIntoUnion(union);
-            case Plan.Scan _, Plan.Range _ ->
+            case Plan.Scan _, Plan.Range _, Plan.Shared _ ->
                     throw new IllegalStateException("a source is correlated");
         };
     }

@@ -138,9 +138,14 @@ record FromBinder(Context context, Scope outer) {
                                         new QueryException(
                                                 "the table \"%s\" does not exist; read files with a function such as read_parquet('path')"
                                                         .formatted(name)));
-        return new QueryBinder(context, query.scope())
-                .bindQuery(query.query())
-                .projectFields(name, query.columnNames());
+        Relation relation = context.sharedRelations().get(query);
+        if (relation == null) {
+            relation = new QueryBinder(context, query.scope()).bindQuery(query.query()).share();
+            if (relation.plan() instanceof Plan.Shared) {
+                context.sharedRelations().put(query, relation);
+            }
+        }
+        return relation.projectFields(name, query.columnNames());
     }
 
     private Relation bindUnnest(SqlCall call, Scope lateral) {

@@ -7,6 +7,7 @@ import io.spotline.sql.plan.Expression;
 import io.spotline.sql.plan.Operator;
 import io.spotline.sql.plan.Plan;
 import io.spotline.sql.plan.QueryException;
+import io.spotline.sql.plan.Sharing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,6 +58,28 @@ record Relation(Plan plan, List<Field> fields) {
             projected.add(new Field(tableName, name, field.value().substitute(columns), false));
         }
         return new Relation(new Plan.Project(plan, assignments), projected);
+    }
+
+    /** See {@link Sharing#shareIfOrderSensitive}. */
+    Relation share() {
+        Plan narrowed =
+                new Plan.Project(
+                        plan,
+                        Assignment.keepColumns(
+                                plan.getColumns().stream()
+                                        .filter(
+                                                column ->
+                                                        fields.stream()
+                                                                .anyMatch(
+                                                                        field ->
+                                                                                field.value()
+                                                                                        .findColumns()
+                                                                                        .contains(
+                                                                                                column)))
+                                        .toList()));
+        return Sharing.shareIfOrderSensitive(narrowed) instanceof Plan.Shared shared
+                ? new Relation(shared, fields)
+                : this;
     }
 
     Relation removeHiddenFields() {

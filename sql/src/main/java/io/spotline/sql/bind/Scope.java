@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 record Scope(@Nullable Scope outer, List<Field> fields, @Nullable NamedQuery namedQuery) {
     static final Scope EMPTY = new Scope(null, List.of(), null);
 
-    /** A view or an item of WITH. Each reference binds it again, in its own {@code scope}. */
+    /** A view or an item of WITH. References bind it in its own {@code scope}. */
     record NamedQuery(String name, List<String> columnNames, SqlNode query, Scope scope) {}
 
     Scope withFields(List<Field> innerFields) {

@@ -12,6 +12,7 @@ import io.spotline.sql.runtime.Values;
 import io.spotline.sql.table.TableFunctions;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,7 +35,9 @@ public final class ScriptBinder {
     /** Returns the outputs, whose plans are not optimized. */
     public static List<Output> bindScript(
             Script script, Map<String, String> parameters, TableFunctions tableFunctions) {
-        ScriptBinder binder = new ScriptBinder(new Context(script, parameters, tableFunctions));
+        ScriptBinder binder =
+                new ScriptBinder(
+                        new Context(script, parameters, tableFunctions, new IdentityHashMap<>()));
         for (Statement statement : script.getStatements()) {
             binder.scope =
                     binder.context.bindAt(statement.query(), () -> binder.bindStatement(statement));

@@ -55,7 +55,7 @@ record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
 
     /** Binds {@code row operator ANY (query)}; unless it {@code distinguishesNull}, as EXISTS. */
     Expression bindAny(Operator operator, List<Expression> row, boolean distinguishesNull) {
-        Relation relation = bindQuery();
+        Relation relation = bindQuery().share();
         Expression comparison =
                 ExpressionBinder.compareRows(operator, row, Field.listValues(relation.fields()));
         Expression hasMatch =
@@ -63,7 +63,7 @@ record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
         if (!distinguishesNull) {
             return hasMatch;
         }
-        Relation again = bindQuery();
+        Relation again = relation.plan() instanceof Plan.Shared ? relation : bindQuery();
         Expression mayMatch;
         if (row.size() == 1) {
             Expression isNull = Operation.createIsNull(again.fields().getFirst().value());

@@ -42,6 +42,7 @@ public final class JobGenerator {
             Pattern.compile(Steps.class.getPackageName().replace('.', '/') + "/[\\w$]+");
 
     private final JobBuilder job = new JobBuilder();
+    private final PlanLowering lowering = new PlanLowering(job);
 
     private JobGenerator() {}
 
@@ -93,7 +94,7 @@ public final class JobGenerator {
 
     private void addOutput(Output output) {
         List<Column> columns = output.columns();
-        Rows rows = new PlanLowering(job).lowerPlan(output.plan(), Set.copyOf(columns));
+        Rows rows = lowering.lowerPlan(output.plan(), Set.copyOf(columns));
         List<String> names = columns.stream().map(Column::getName).toList();
         Expression values = ListFunctions.createMixedList(columns);
         switch (output.format()) {

@@ -20,8 +20,10 @@ import io.spotline.sql.runtime.Steps;
 import io.spotline.sql.runtime.Strings;
 import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -34,6 +36,7 @@ final class PlanLowering {
     private static final int MAX_NAME_LENGTH = 100;
 
     private final JobBuilder job;
+    private final Map<Object, Rows> sharedRowsById = new HashMap<>();
     private final Estimator estimator = new Estimator();
     private final PlanPrinter printer = new PlanPrinter();
 
@@ -43,6 +46,9 @@ final class PlanLowering {
 
     /** The result has at least those of the {@code required} columns that {@code plan} has. */
     Rows lowerPlan(Plan plan, Set<Column> required) {
+        if (plan instanceof Plan.Shared shared && sharedRowsById.containsKey(shared.id())) {
+            return sharedRowsById.get(shared.id());
+        }
         Set<Column> used = new HashSet<>(plan.findUsedColumns());
         if (plan.passesColumns()) {
             used.addAll(required);
@@ -82,6 +88,9 @@ final class PlanLowering {
                             new GroupLowering(job).lowerWindow(window, inputs.getFirst(), required);
                     case Plan.Sort sort ->
                             lowerSort(sort, job.compactRows(inputs.getFirst(), used));
+                    case Plan.Shared shared ->
+                            sharedRowsById.computeIfAbsent(
+                                    shared.id(), _ -> job.compactRows(inputs.getFirst(), used));
                     case Plan.Union union -> lowerUnion(union, inputs);
                 };
         if (inputs.stream().noneMatch(input -> input.dataset().equals(rows.dataset()))) {

@@ -119,7 +119,7 @@ public final class Estimator {
                     new Estimate(
                             inputs.getFirst().rowCount * ELEMENTS_PER_LIST,
                             inputs.getFirst().domains);
-            case Plan.Window _ -> inputs.getFirst();
+            case Plan.Window _, Plan.Shared _ -> inputs.getFirst();
             case Plan.Sort sort ->
                     new Estimate(
                             Math.min(inputs.getFirst().rowCount, (double) sort.count()),

@@ -2,6 +2,7 @@ package io.spotline.sql.optimize;
 
 import io.spotline.sql.plan.Output;
 import io.spotline.sql.plan.Plan;
+import io.spotline.sql.plan.Sharing;
 import java.util.List;
 import java.util.Set;
 
@@ -9,11 +10,15 @@ import java.util.Set;
 public final class Optimizer {
     private Optimizer() {}
 
-    public static Output optimizeOutput(Output output) {
+    public static List<Output> optimizeOutputs(List<Output> outputs) {
+        return Sharing.inlineSingleUses(outputs).stream().map(Optimizer::optimizeOutput).toList();
+    }
+
+    private static Output optimizeOutput(Output output) {
         Plan plan = FilterPushdown.pushFilters(output.plan(), List.of());
         plan = ColumnPruner.pruneColumns(plan, Set.copyOf(output.columns()));
         plan = new JoinOrderer().orderJoins(plan);
-        plan = OverlapRewriter.rewriteJoins(plan);
+        plan = JoinRewriter.rewriteJoins(plan);
         return output.withPlan(ColumnPruner.pruneColumns(plan, Set.copyOf(output.columns())));
     }
 }

@@ -104,6 +104,7 @@ public final class PlanPrinter {
                                                     .formatted(
                                                             sort.offset() + 1, sort.getEndIndex())
                                             : "");
+            case Plan.Shared _ -> "compute once";
             case Plan.Union _ -> "union";
         };
     }

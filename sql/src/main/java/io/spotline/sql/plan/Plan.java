@@ -24,6 +24,7 @@ public sealed interface Plan {
         return !(this instanceof Project
                 || this instanceof Aggregate
                 || this instanceof Expand
+                || this instanceof Shared
                 || this instanceof Union);
     }
 
@@ -273,6 +274,24 @@ public sealed interface Plan {
         @Override
         public Plan transformNode(UnaryOperator<Plan> mapInput, UnaryOperator<Expression> map) {
             return new Sort(mapInput.apply(input), SortKey.mapValues(order, map), offset, count);
+        }
+    }
+
+    /** All nodes with one {@code id} read the same rows, which are computed once. */
+    record Shared(Object id, Plan input, List<Column> columns) implements Plan {
+        @Override
+        public List<Column> getColumns() {
+            return columns;
+        }
+
+        @Override
+        public Set<Column> findUsedColumns() {
+            return new LinkedHashSet<>(columns);
+        }
+
+        @Override
+        public Plan transformNode(UnaryOperator<Plan> mapInput, UnaryOperator<Expression> map) {
+            return new Shared(id, mapInput.apply(input), columns);
         }
     }
 

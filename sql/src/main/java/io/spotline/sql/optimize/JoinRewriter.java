@@ -8,25 +8,55 @@ import io.spotline.sql.plan.Operation;
 import io.spotline.sql.plan.Operator;
 import io.spotline.sql.plan.Plan;
 import io.spotline.sql.plan.Plan.JoinKind;
+import io.spotline.sql.plan.Sharing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Expresses outer, semi and anti joins on intervals by an inner one, which is not quadratic. */
-final class OverlapRewriter {
-    private OverlapRewriter() {}
+/** Rewrites the outer, semi and anti joins that would take quadratic time. */
+final class JoinRewriter {
+    private JoinRewriter() {}
 
     static Plan rewriteJoins(Plan original) {
-        Plan plan = original.mapInputs(OverlapRewriter::rewriteJoins);
-        return plan instanceof Plan.Join join
-                        && join.kind() != JoinKind.INNER
-                        && JoinCondition.analyzeJoin(join).overlap().isPresent()
-                ? rewriteJoin(join)
-                : plan;
+        Plan plan = original.mapInputs(JoinRewriter::rewriteJoins);
+        if (!(plan instanceof Plan.Join join) || join.kind() == JoinKind.INNER) {
+            return plan;
+        }
+        JoinCondition condition = JoinCondition.analyzeJoin(join);
+        if (condition.overlap().isPresent()) {
+            boolean repeatsRight = join.kind() == JoinKind.FULL;
+            return rewriteOverlap(
+                    new Plan.Join(
+                            join.kind(),
+                            Sharing.shareIfOrderSensitive(join.left()),
+                            repeatsRight
+                                    ? Sharing.shareIfOrderSensitive(join.right())
+                                    : join.right(),
+                            join.condition(),
+                            join.mark()));
+        }
+        boolean needsOneMatch =
+                join.kind() == JoinKind.MARK
+                        || (!join.kind().hasRightColumns() && condition.keys().isEmpty());
+        return needsOneMatch ? removeDuplicates(join) : join;
+    }
+
+    /** Keeps one of the right rows that the condition cannot tell apart. */
+    private static Plan removeDuplicates(Plan.Join join) {
+        List<Column> columns =
+                join.condition().findColumns().stream()
+                        .filter(join.right().getColumns()::contains)
+                        .toList();
+        Plan right =
+                columns.isEmpty()
+                        ? new Plan.Sort(join.right(), List.of(), 0, 1)
+                        : new Plan.Aggregate(
+                                join.right(), Assignment.keepColumns(columns), List.of());
+        return new Plan.Join(join.kind(), join.left(), right, join.condition(), join.mark());
     }
 
     /** Finds the matches of the distinct left intervals, and joins those to the left rows. */
-    private static Plan rewriteJoin(Plan.Join join) {
+    private static Plan rewriteOverlap(Plan.Join join) {
         List<Column> leftColumns = join.left().getColumns();
         if (join.kind() == JoinKind.FULL) {
             List<Expression> rightValues =
@@ -41,7 +71,7 @@ final class OverlapRewriter {
                     join.getColumns(),
                     List.of(
                             new Plan.Union.Branch(
-                                    rewriteJoin(
+                                    rewriteOverlap(
                                             new Plan.Join(
                                                     JoinKind.LEFT,
                                                     join.left(),
@@ -49,7 +79,7 @@ final class OverlapRewriter {
                                                     join.condition())),
                                     List.copyOf(join.getColumns())),
                             new Plan.Union.Branch(
-                                    rewriteJoin(
+                                    rewriteOverlap(
                                             new Plan.Join(
                                                     JoinKind.ANTI,
                                                     join.right(),
