@@ -12,6 +12,7 @@ import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.storage.directory.LocalInputs;
+import io.spotline.storage.input.ConcurrentLookups;
 import io.spotline.storage.input.PlainDirectories;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
@@ -19,24 +20,20 @@ import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Lists the files of one submission's sources, and divides them into tasks. */
 final class SourcePinner {
-    /** A branch has globs of its own, and each takes a few requests to an S3 store. */
-    private static final int MAX_CONCURRENT_SOURCE_COUNT = 64;
 
     private final ObjectStore store;
     private final LocalInputs localInputs;
@@ -169,7 +166,7 @@ final class SourcePinner {
     private static <K, V> Map<K, V> computeValues(
             Collection<K> keys, Function<K, String> getGlob, StoreFunction<K, V> function)
             throws IOException {
-        Map<K, V> valuesByKey = new HashMap<>();
+        Map<K, V> valuesByKey = new ConcurrentHashMap<>();
         List<K> s3Keys = new ArrayList<>();
         for (K key : keys) {
             if (StorageUris.isS3Uri(getGlob.apply(key))) {
@@ -178,22 +175,7 @@ final class SourcePinner {
                 valuesByKey.put(key, function.applyTo(key));
             }
         }
-        try {
-            s3Keys.stream()
-                    .gather(
-                            Gatherers.mapConcurrent(
-                                    MAX_CONCURRENT_SOURCE_COUNT,
-                                    key -> {
-                                        try {
-                                            return Map.entry(key, function.applyTo(key));
-                                        } catch (IOException e) {
-                                            throw new UncheckedIOException(e);
-                                        }
-                                    }))
-                    .forEachOrdered(entry -> valuesByKey.put(entry.getKey(), entry.getValue()));
-        } catch (UncheckedIOException e) {
-            throw Objects.requireNonNull(e.getCause());
-        }
+        ConcurrentLookups.lookUpAll(s3Keys, key -> valuesByKey.put(key, function.applyTo(key)));
         return valuesByKey;
     }
 

@@ -5,8 +5,8 @@ import io.spotline.storage.object.ListPage;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StoreAccessDeniedException;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The directories whose manifest the credentials cannot read. Credentials are often limited to a
@@ -14,7 +14,8 @@ import java.util.Map;
  */
 public final class DeniedManifests {
     private final ObjectStore store;
-    private final Map<String, StoreAccessDeniedException> denialsByOutputUri = new HashMap<>();
+    private final Map<String, StoreAccessDeniedException> denialsByOutputUri =
+            new ConcurrentHashMap<>();
 
     public DeniedManifests(ObjectStore store) {
         this.store = store;

@@ -12,6 +12,7 @@ import io.spotline.storage.object.LocalFiles;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.ParallelTransfers.Transfer;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreAccessDeniedException;
 import io.spotline.storage.output.DestinationClaim;
@@ -20,7 +21,6 @@ import io.spotline.storage.output.MountTable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +32,9 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 
 /**
@@ -59,20 +62,23 @@ public final class Globs {
     private final ObjectStore store;
     private final DeniedManifests deniedManifests;
     private final PlainDirectories plainDirectories;
-    private final SortedMap<String, ObjectInfo> matches = new TreeMap<>(StorageUris.NAME_ORDER);
+    // Several threads expand the directories of one S3 glob.
+    private final SortedMap<String, ObjectInfo> matches =
+            new ConcurrentSkipListMap<>(StorageUris.NAME_ORDER);
     // Files that may be data, and that the glob does not select unless they are in matches too.
-    private final SortedMap<String, String> omissionCausesByUri = new TreeMap<>();
-    private final Map<String, Optional<OutputManifest>> manifestsByOutputUri = new HashMap<>();
-    private final Map<String, ListedOutput> listedOutputsByUri = new HashMap<>();
+    private final SortedMap<String, String> omissionCausesByUri = new ConcurrentSkipListMap<>();
+    private final Map<String, Optional<OutputManifest>> manifestsByOutputUri =
+            new ConcurrentHashMap<>();
+    private final Map<String, ListedOutput> listedOutputsByUri = new ConcurrentHashMap<>();
     // Objects in the directories of a committed output that its manifest does not list.
-    private final Set<String> unlistedUris = new HashSet<>();
-    private final SortedSet<String> unlistedMatchUris = new TreeSet<>();
-    private final Set<String> listedUris = new HashSet<>();
-    private final Map<String, IOException> errorsByUri = new HashMap<>();
-    private final Set<String> listedDirectoryUris = new HashSet<>();
+    private final Set<String> unlistedUris = ConcurrentHashMap.newKeySet();
+    private final SortedSet<String> unlistedMatchUris = new ConcurrentSkipListSet<>();
+    private final Set<String> listedUris = ConcurrentHashMap.newKeySet();
+    private final Map<String, IOException> errorsByUri = new ConcurrentHashMap<>();
+    private final Set<String> listedDirectoryUris = ConcurrentHashMap.newKeySet();
     // The state of the current alternative.
     private InputNames names = new InputNames("");
-    private boolean hasMatch;
+    private volatile boolean hasMatch;
     private GlobPattern wholePattern = GlobPattern.compileGlob("");
 
     private Globs(ObjectStore store, PlainDirectories plainDirectories) {
@@ -281,10 +287,24 @@ public final class Globs {
                 recordUnresolvedEntry(file.getKey());
             }
         }
-        for (String uri : listing.directoryUris()) {
-            if (pattern.matchesPath(uri.substring(directoryUri.length(), uri.length() - 1))
-                    && names.classifyFile(uri, 1) != InputNames.Kind.AUXILIARY) {
-                addMatches(uri, isLastSegment ? "" : segments[1]);
+        visitDirectories(
+                listing,
+                uri -> {
+                    if (pattern.matchesPath(uri.substring(directoryUri.length(), uri.length() - 1))
+                            && names.classifyFile(uri, 1) != InputNames.Kind.AUXILIARY) {
+                        addMatches(uri, isLastSegment ? "" : segments[1]);
+                    }
+                });
+    }
+
+    private static void visitDirectories(Listing listing, Transfer<String> visitor)
+            throws IOException {
+        List<String> uris = List.copyOf(listing.directoryUris());
+        if (!uris.isEmpty() && StorageUris.isS3Uri(uris.getFirst())) {
+            ConcurrentLookups.lookUpAll(uris, visitor);
+        } else {
+            for (String uri : uris) {
+                visitor.transferItem(uri);
             }
         }
     }
@@ -300,19 +320,23 @@ public final class Globs {
                             }
                         });
         GlobPattern anyPath = GlobPattern.compileGlob("**");
-        for (String subdirectoryUri : listing.directoryUris()) {
-            if (!subdirectoryUri.startsWith(".", directoryUri.length())
-                    && names.classifyFile(subdirectoryUri, 1) != InputNames.Kind.AUXILIARY) {
-                listEntries(subdirectoryUri, anyPath)
-                        .objects()
-                        .forEach(
-                                (uri, object) -> {
-                                    if (anyPath.matchesPath(uri.substring(directoryUri.length()))) {
-                                        recordNestedFile(uri, object);
-                                    }
-                                });
-            }
-        }
+        visitDirectories(
+                listing,
+                subdirectoryUri -> {
+                    if (!subdirectoryUri.startsWith(".", directoryUri.length())
+                            && names.classifyFile(subdirectoryUri, 1)
+                                    != InputNames.Kind.AUXILIARY) {
+                        listEntries(subdirectoryUri, anyPath)
+                                .objects()
+                                .forEach(
+                                        (uri, object) -> {
+                                            if (anyPath.matchesPath(
+                                                    uri.substring(directoryUri.length()))) {
+                                                recordNestedFile(uri, object);
+                                            }
+                                        });
+                    }
+                });
     }
 
     private void addRecursiveMatches(String directoryUri, String glob) throws IOException {

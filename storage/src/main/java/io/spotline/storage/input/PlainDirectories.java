@@ -3,11 +3,15 @@ package io.spotline.storage.input;
 import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
+import io.spotline.storage.object.ParallelTransfers.Transfer;
+import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.output.DestinationClaim;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * The directories in which the globs of one submission have found neither a manifest nor an
@@ -33,8 +37,7 @@ public final class PlainDirectories {
 
     /** Throws {@link IllegalArgumentException} if a glob can have listed a part of a new output. */
     public void checkReusedDirectories(ObjectStore store) throws IOException {
-        ParallelTransfers.transferAll(
-                List.copyOf(reusedUris),
+        Transfer<String> check =
                 uri -> {
                     // An upload writes its manifest before it releases its claim.
                     if (store.findObject(uri + DestinationClaim.NAME).isPresent()
@@ -43,6 +46,12 @@ public final class PlainDirectories {
                                 uri
                                         + " has received an output or an unfinished export while the inputs were listed; submit the job again");
                     }
-                });
+                };
+        Map<Boolean, List<String>> urisByIsS3 =
+                reusedUris.stream()
+                        .sorted()
+                        .collect(Collectors.partitioningBy(StorageUris::isS3Uri));
+        ConcurrentLookups.lookUpAll(urisByIsS3.getOrDefault(true, List.of()), check);
+        ParallelTransfers.transferAll(urisByIsS3.getOrDefault(false, List.of()), check);
     }
 }
