@@ -7,6 +7,7 @@ import io.spotline.execution.loader.LoadedJob;
 import io.spotline.protocol.message.StageIdentity;
 import io.spotline.sql.parse.SqlException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -185,6 +186,18 @@ class DialectTest {
         assertThat(script.explainPlans()).contains("compute once");
         assertThat(checker.queryLines(script, QueryChecker.DEFAULT_OPTIONS))
                 .containsExactly("[50]");
+    }
+
+    @Test
+    void definesAJobWithThousandsOfSteps() throws Exception {
+        String query =
+                String.join(
+                        " UNION ALL ",
+                        Collections.nCopies(600, "SELECT id + 1 FROM t1 WHERE c + 1 > 0"));
+
+        try (LoadedJob job = checker.loadJob(checker.compileScript(query, Map.of()))) {
+            assertThat(job.getStageGraph().getStagesCount()).isGreaterThan(600);
+        }
     }
 
     @Test

@@ -51,6 +51,14 @@ class FileTablesTest {
     }
 
     @Test
+    void keepsAmbiguousNumbersAsText() throws Exception {
+        Files.writeString(directory.resolve("a.csv"), "depth;ratio;id\n1.200;0,5;2310009E13\n");
+
+        assertThat(checker.queryLines("SELECT * FROM read_csv('ROOT/a.csv')"))
+                .containsExactly("[\"1.200\",\"0,5\",\"2310009E13\"]");
+    }
+
+    @Test
     void appliesCsvOptions() throws Exception {
         Files.writeString(directory.resolve("a.txt"), "1 NA x\n2 5 NA\n");
 

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -41,6 +42,9 @@ import java.util.stream.Stream;
 final class CsvTables {
     private static final int SAMPLED_FILE_COUNT = 8;
     private static final int SAMPLE_BYTES = 1 << 20;
+
+    // Where semicolons separate fields, 1.200 can mean 1200.
+    private static final Pattern GROUPED_DIGITS = Pattern.compile("-?[1-9]\\d{0,2}\\.\\d{3}");
 
     private record Sample(String text, boolean isComplete) {}
 
@@ -171,6 +175,8 @@ final class CsvTables {
             return;
         } else if (text.isBlank()) {
             blankValueNames.add(name);
+        } else if (format.separator().equals(";") && GROUPED_DIGITS.matcher(text).matches()) {
+            typesByName.put(name, Scalar.VARCHAR);
         } else {
             typesByName.computeIfPresent(
                     name, (_, type) -> TextTypes.widenType(type, text.strip()));
