@@ -148,4 +148,16 @@ public final class BranchPlans {
                 .setTemplateIndex(findTemplateIndex(stageIndex))
                 .build();
     }
+
+    /** Returns the shared stages that a branch reads, in the order of their first readers. */
+    public List<Integer> listSharedStageIndexes(int branchIndex) {
+        Scatter scatter = graph.getScatters(scatterIndexes[branchIndex]);
+        return getShape(branchIndex).getStagesList().stream()
+                .flatMap(stage -> stage.getInputsList().stream())
+                .map(StageInput::getStageIndex)
+                .filter(index -> index < 0)
+                .distinct()
+                .map(index -> scatter.getSharedStageIndexes(-1 - index))
+                .toList();
+    }
 }

@@ -1,5 +1,6 @@
 package io.spotline.plan;
 
+import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.DependencyChanges;
 import io.spotline.protocol.message.DependencySummary;
@@ -88,5 +89,19 @@ public final class Resumptions {
                     reuse.hasResult() ? rerun.orElse(reuse) : reuse);
         }
         return resumption.build();
+    }
+
+    /**
+     * Returns the dependencies of the reused stages of {@code job}, and those of its cache entries.
+     */
+    public static NavigableMap<Integer, DependencySummary> listAllDependencies(JobSubmitted job) {
+        NavigableMap<Integer, DependencySummary> summaries = listDependencies(job.getResumption());
+        CacheEntries.indexDependencyIds(job)
+                .forEach(
+                        (id, index) ->
+                                summaries.put(
+                                        index,
+                                        DependencySummary.newBuilder().addRecordIds(id).build()));
+        return summaries;
     }
 }

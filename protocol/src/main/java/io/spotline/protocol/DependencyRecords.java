@@ -23,6 +23,11 @@ public final class DependencyRecords {
 
     /** {@code checkpointUri} is that of any job of the cluster. */
     public static String formatUri(String checkpointUri, DependencyRecordId id) {
+        if (!id.getCacheName().isEmpty()) {
+            return CacheEntries.formatCacheUri(checkpointUri, id.getCacheName())
+                    + "dependencies/"
+                    + Identifiers.formatId(id.getDigest());
+        }
         return "%s%s/dependencies/%s"
                 .formatted(
                         checkpointUri.substring(0, checkpointUri.lastIndexOf('/') + 1),

@@ -46,4 +46,9 @@ public sealed interface SchedulerEvent {
 
     /** The result of the leader's own requests to the object store changed. */
     public record StoreReachabilityChanged(boolean reachable) implements SchedulerEvent {}
+
+    /**
+     * A {@link SchedulerCommand.SaveEntry} has succeeded or failed, and reads no further object.
+     */
+    public record SaveFinished(long jobId, int branchIndex) implements SchedulerEvent {}
 }

@@ -5,10 +5,12 @@ import com.google.protobuf.util.JsonFormat;
 import io.spotline.cli.error.CommandException;
 import io.spotline.cli.error.ExitCode;
 import io.spotline.coordinator.submission.SizeLimits;
+import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.AttemptPage;
+import io.spotline.protocol.message.CacheList;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.FleetOrders;
 import io.spotline.protocol.message.FleetReport;
@@ -192,6 +194,18 @@ public final class ApiClient implements AutoCloseable {
         } finally {
             request.cancel(true);
         }
+    }
+
+    public CacheList listCaches() throws IOException, InterruptedException {
+        return getMessage("/v1/caches", CacheList.newBuilder()).build();
+    }
+
+    public void deleteCache(String name) throws IOException, InterruptedException {
+        if (!name.matches(CacheEntries.NAME_REGEX)) {
+            throw new CommandException(
+                    ExitCode.REFUSED, "'" + name + "' is not the name of a cache");
+        }
+        connection.sendRequest("DELETE", "/v1/caches/" + name, BodyPublishers.noBody());
     }
 
     public void deleteRetainedData(String jobId) throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import io.spotline.cli.error.ExitCode;
 import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.execution.InvalidJobException;
 import io.spotline.execution.loader.LoadedJob;
+import io.spotline.execution.plan.DefinitionContext;
 import io.spotline.execution.plan.JobLoader;
 import io.spotline.plan.GraphSources;
 import io.spotline.protocol.Releases;
@@ -64,7 +65,12 @@ public record JobSubmission(Path jar, SubmitRequest request) {
         // Standard output holds only the command's result, whatever Job.define prints.
         PrintStream standardOutput = System.out;
         System.setOut(System.err);
-        try (LoadedJob job = JobLoader.loadJob(jar, className, arguments, store)) {
+        try (LoadedJob job =
+                JobLoader.loadJob(
+                        jar,
+                        className,
+                        new DefinitionContext.Client(
+                                arguments, store, !options.getCacheName().isEmpty()))) {
             graph = job.getStageGraph().toBuilder();
         } catch (InvalidJobException e) {
             throw new CommandException(ExitCode.REFUSED, String.valueOf(e.getMessage()));

@@ -11,13 +11,16 @@ import picocli.CommandLine.Command;
 @Command(
         name = "explain",
         description =
-                "Shows which stages a job reuses, and the policy's decisions with their inputs and expected gain.")
+                "Shows which stages and branches a job reuses, and the policy's decisions with their inputs and expected gain.")
 final class ExplainCommand extends JobCommand {
     @Override
     ExitCode showJob(ApiClient client, String jobId) throws IOException, InterruptedException {
         JobReport report = client.getJob(jobId);
         output.printResult(
-                report, ResumeFormats.formatReuse(report) + JobFormats.formatDecisions(report));
+                report,
+                ResumeFormats.formatReuse(report)
+                        + ResumeFormats.formatCacheMisses(report)
+                        + JobFormats.formatDecisions(report));
         return ExitCode.SUCCESS;
     }
 }

@@ -32,6 +32,7 @@ public final class SpotlineCommand {
                     JobsCommand.class,
                     CancelCommand.class,
                     RetainedCommand.class,
+                    CacheCommand.class,
                     LogsCommand.class,
                     ReportCommand.class,
                     ExplainCommand.class,

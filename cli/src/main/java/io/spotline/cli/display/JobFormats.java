@@ -130,6 +130,15 @@ public final class JobFormats {
                                     counts.getPendingCount(),
                                     counts.getFailedCount()));
         }
+        if (!report.getCacheName().isEmpty()) {
+            table.addRow(
+                    "cache",
+                    "%d branches and %s of compute time from %s"
+                            .formatted(
+                                    report.getBranchCounts().getCachedCount(),
+                                    Formats.formatSeconds(report.getReusedComputeSeconds()),
+                                    report.getCacheName()));
+        }
         return table.addRow("revocations", report.getRevocationCount())
                         .addRow("released workers", report.getReleasedWorkerCount())
                         .addRow("leader changes", report.getLeaderChangeCount())

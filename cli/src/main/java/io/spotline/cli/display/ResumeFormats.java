@@ -1,5 +1,6 @@
 package io.spotline.cli.display;
 
+import io.spotline.protocol.message.CacheMiss;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.StageReport;
 
@@ -25,6 +26,34 @@ public final class ResumeFormats {
                         report.getResumedJobId(),
                         Formats.formatSeconds(report.getReusedComputeSeconds()),
                         table.formatTable());
+    }
+
+    /** Returns a line for each reason for which a job with a cache computes branches. */
+    public static String formatCacheMisses(JobReport report) {
+        if (report.getCacheName().isEmpty()) {
+            return "";
+        }
+        StringBuilder text =
+                new StringBuilder(
+                        "job %s takes %d branches from the cache %s\n"
+                                .formatted(
+                                        report.getJobId(),
+                                        report.getBranchCounts().getCachedCount(),
+                                        report.getCacheName()));
+        for (CacheMiss miss : report.getCacheMissesList()) {
+            int unlistedCount = miss.getBranchCount() - miss.getBranchNamesCount();
+            text.append(
+                            Formats.sanitizeText(
+                                    "computes %s%s: %s"
+                                            .formatted(
+                                                    String.join(", ", miss.getBranchNamesList()),
+                                                    unlistedCount > 0
+                                                            ? " and " + unlistedCount + " more"
+                                                            : "",
+                                                    miss.getReason())))
+                    .append('\n');
+        }
+        return text.append('\n').toString();
     }
 
     static String formatReusedTime(JobReport report) {

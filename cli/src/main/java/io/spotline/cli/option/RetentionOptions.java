@@ -32,7 +32,31 @@ final class RetentionOptions {
     @Option(names = "--retain-completed", description = "Keeps the data of a completed job too.")
     private boolean retainsCompleted;
 
+    @Option(
+            names = "--cache",
+            paramLabel = "NAME",
+            description =
+                    "Reuses the unchanged branches in this cache, and saves the others in it.")
+    private String cacheName = "";
+
+    @Option(
+            names = "--cache-ttl",
+            paramLabel = "DURATION",
+            description = "How long the job's cache entries stay without a use. Default: 720h.")
+    private Duration cacheTtl = Duration.ZERO;
+
+    @Option(
+            names = "--cache-size",
+            paramLabel = "SIZE",
+            converter = Converters.ByteSize.class,
+            description =
+                    "Deletes the least recently used entries above this size. Default: no limit.")
+    private long maxCacheBytes;
+
     JobOptions.Builder addOptions(JobOptions.Builder options) {
+        options.setCacheName(cacheName)
+                .setCacheTtlSeconds(cacheTtl.toMillis() / 1e3)
+                .setMaxCacheBytes(maxCacheBytes);
         options.setResumedJobId(resumedJobId)
                 .addAllRerunStages(rerunStages)
                 .setRetainsCompleted(retainsCompleted);

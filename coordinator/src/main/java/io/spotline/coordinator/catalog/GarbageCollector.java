@@ -1,5 +1,6 @@
 package io.spotline.coordinator.catalog;
 
+import io.spotline.coordinator.cache.CacheCatalog;
 import io.spotline.coordinator.metadata.DecisionLog;
 import io.spotline.coordinator.submission.JarRepository;
 import io.spotline.coordinator.tenure.LeaderContext;
@@ -12,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees old decision log entries, jars and task logs. What it selects stays unused under any later
- * leader.
+ * Frees old decision log entries, jars, task logs and cache entries. What it selects stays unused
+ * under any later leader.
  */
 public final class GarbageCollector {
     private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
@@ -24,7 +25,7 @@ public final class GarbageCollector {
     private GarbageCollector() {}
 
     /** Runs until the thread is interrupted. */
-    public static void runCollections(Tenure leader, LeaderContext context)
+    public static void runCollections(Tenure leader, LeaderContext context, CacheCatalog caches)
             throws InterruptedException {
         JarRepository jars = context.planner().getJars();
         boolean hadUnfinishedJobs = true;
@@ -44,6 +45,7 @@ public final class GarbageCollector {
                 leader.getDecisions().awaitLogged(leader.getState().getPosition().getSequence());
                 jars.deleteJarsBefore(generation);
                 deleteExpiredTaskLogs(leader);
+                caches.deleteUnusedEntries();
             } catch (IOException e) {
                 LOG.warn("cannot free old objects in the store: {}", e.toString());
             }

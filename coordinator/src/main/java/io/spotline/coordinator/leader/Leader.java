@@ -1,5 +1,7 @@
 package io.spotline.coordinator.leader;
 
+import io.spotline.coordinator.cache.CacheCatalog;
+import io.spotline.coordinator.cache.CacheWriter;
 import io.spotline.coordinator.catalog.GarbageCollector;
 import io.spotline.coordinator.catalog.JobFinisher;
 import io.spotline.coordinator.catalog.RetentionService;
@@ -27,6 +29,7 @@ import io.spotline.protocol.message.StateRecord;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.SchedulerEvent;
+import io.spotline.scheduler.model.Task;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -67,6 +70,7 @@ final class Leader implements PublishingTenure {
     private final StoreProbe storeProbe;
     private final JobFinisher finisher;
     private final JobPublisher publisher;
+    private final CacheCatalog caches;
     private final OutputFinder outputFinder;
     private final JobReporter reporter;
     private final TaskLogWriter taskLogs;
@@ -99,6 +103,7 @@ final class Leader implements PublishingTenure {
         storeProbe = new StoreProbe(decisions);
         finisher = new JobFinisher(this, context);
         publisher = new JobPublisher(this, context.store());
+        caches = new CacheCatalog(this, context.store(), context.layout());
         outputFinder = new OutputFinder(this, context.store());
         reporter = new JobReporter(this);
         taskLogs =
@@ -147,11 +152,12 @@ final class Leader implements PublishingTenure {
                         decisions,
                         publisher,
                         outputFinder,
+                        new CacheWriter(this, caches, context.store()),
                         context.layout(),
                         excludedJobIds);
         startLoop(newLoop);
         startTask(() -> awaitStableRun(newLoop, !excludedJobIds.isEmpty()));
-        startTask(() -> GarbageCollector.runCollections(this, context));
+        startTask(() -> GarbageCollector.runCollections(this, context, caches));
         startTask(() -> RetentionService.runExpiry(this));
         decisions.runWriter(() -> newLoop.postRecords(List.of()));
     }
@@ -414,6 +420,10 @@ final class Leader implements PublishingTenure {
     @Override
     public JobPublisher getPublisher() {
         return publisher;
+    }
+
+    CacheCatalog getCaches() {
+        return caches;
     }
 
     @Override

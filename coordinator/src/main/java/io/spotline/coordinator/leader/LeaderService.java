@@ -15,6 +15,7 @@ import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.AttemptPage;
+import io.spotline.protocol.message.CacheList;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.ExportReport;
 import io.spotline.protocol.message.ExportRequest;
@@ -115,6 +116,7 @@ public final class LeaderService {
                         state,
                         context.store());
         AccessProbes.checkAccess(context.store(), pinned);
+        JobSubmitted planned = leader.getCaches().addLookup(pinned);
         // Another job can have published and ended while the inputs were listed.
         checkOutput(definition.getOutputUri());
         int groupEpoch = leader.getMember().getGroup().getGroupEpoch();
@@ -123,7 +125,7 @@ public final class LeaderService {
                         leader.getClock()
                                 .createRecord(definition.getJobId())
                                 .setJobSubmitted(
-                                        pinned.toBuilder()
+                                        planned.toBuilder()
                                                 .setGroupEpoch(groupEpoch)
                                                 .setHasOutputMarker(
                                                         !StorageUris.isS3Uri(
@@ -274,6 +276,16 @@ public final class LeaderService {
         }
         RetentionService.releaseData(leader, jobId, "the retained data is deleted on request");
         awaitDecision();
+    }
+
+    public CacheList listCaches() throws IOException, InterruptedException {
+        confirmState();
+        return leader.getCaches().listCaches();
+    }
+
+    public void deleteCache(String name) throws IOException, InterruptedException {
+        confirmState();
+        leader.getCaches().deleteCache(name);
     }
 
     public AttemptPage listAttempts(long jobId, double sinceEpochSeconds)

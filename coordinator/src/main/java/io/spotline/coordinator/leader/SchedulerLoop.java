@@ -1,5 +1,6 @@
 package io.spotline.coordinator.leader;
 
+import io.spotline.coordinator.cache.CacheWriter;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.RecordRelocator;
 import io.spotline.coordinator.metadata.StoreLayout;
@@ -59,6 +60,7 @@ final class SchedulerLoop {
     private final RecordAppender appender;
     private final JobPublisher publisher;
     private final OutputFinder outputFinder;
+    private final CacheWriter cacheWriter;
     private final RecordFeed feed;
     private final LeaderMessage invitation;
 
@@ -79,10 +81,12 @@ final class SchedulerLoop {
             DecisionWriter decisions,
             JobPublisher publisher,
             OutputFinder outputFinder,
+            CacheWriter cacheWriter,
             StoreLayout layout,
             Set<Long> excludedJobIds) {
         this.publisher = publisher;
         this.outputFinder = outputFinder;
+        this.cacheWriter = cacheWriter;
         storeUri = layout.storeUri();
         storeIdentity = decisions.getStoreIdentity();
         this.scheduler = scheduler;
@@ -171,6 +175,8 @@ final class SchedulerLoop {
                 }
             }
             case SchedulerCommand.ProposeRecords(var records) -> proposeRecords(records);
+            case SchedulerCommand.SaveEntry save -> cacheWriter.startSave(save);
+            case SchedulerCommand.DiscardEntry discard -> cacheWriter.startDiscard(discard);
             case SchedulerCommand.LogMessage(long jobId, String message) ->
                     appender.proposeLogMessage(jobId, message);
         }

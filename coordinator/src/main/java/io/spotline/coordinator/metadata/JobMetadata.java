@@ -10,7 +10,10 @@ import io.spotline.protocol.message.StateRecord;
 import java.util.List;
 import java.util.Optional;
 
-/** The retained records of one job, in log order. The first is its submission. */
+/**
+ * The retained records of one job, in log order. The first is its submission. Those of the stages
+ * of branches are omitted.
+ */
 public record JobMetadata(List<StateRecord> records) {
     public MetadataRecord getSubmission() {
         return records.getFirst().getRecord();

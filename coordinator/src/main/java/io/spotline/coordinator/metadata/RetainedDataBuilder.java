@@ -72,38 +72,41 @@ public final class RetainedDataBuilder {
     public static List<RetainedStage> describeStages(StageGraph graph) {
         List<RetainedStage> stages = new ArrayList<>();
         for (Stage plan : ConditionalStages.shareSourceTasks(graph)) {
-            RetainedStage.Builder stage =
-                    RetainedStage.newBuilder()
-                            .setPlan(plan)
-                            .setIdentity(graph.getStageIdentities(stages.size()));
-            if (plan.hasSource()) {
-                stage.setInputDigest(
-                        digestMessages(
-                                plan.getSource().getTasksList().stream()
-                                        .map(RetainedDataBuilder::removeLocalDigests)
-                                        .toList()));
-                stage.addAllLocalFileDigests(listLocalFileDigests(plan.getSource()));
-                stage.getPlanBuilder().getSourceBuilder().clearTasks();
-            }
-            stages.add(stage.build());
+            stages.add(
+                    describeStage(plan)
+                            .setIdentity(graph.getStageIdentities(stages.size()))
+                            .build());
         }
         return stages;
     }
 
+    /** Returns {@code plan}, whose input is pinned, with the digests of that input. */
+    public static RetainedStage.Builder describeStage(Stage plan) {
+        RetainedStage.Builder stage = RetainedStage.newBuilder().setPlan(plan);
+        if (plan.hasSource()) {
+            stage.setInputDigest(
+                    digestMessages(
+                            plan.getSource().getTasksList().stream()
+                                    .map(RetainedDataBuilder::removeLocalDigests)
+                                    .toList()));
+            stage.addAllLocalFileDigests(listLocalFileDigests(plan.getSource()));
+            stage.getPlanBuilder().getSourceBuilder().clearTasks();
+        }
+        return stage;
+    }
+
     /** Compares the content digest of each local file that both submissions have hashed. */
     public static boolean haveEqualInputs(RetainedStage first, RetainedStage second) {
-        int fileCount =
-                Math.min(first.getLocalFileDigestsCount(), second.getLocalFileDigestsCount());
         return first.getInputDigest() == second.getInputDigest()
-                && IntStream.range(0, fileCount)
-                        .filter(
-                                index ->
-                                        first.getLocalFileDigests(index) != 0
-                                                && second.getLocalFileDigests(index) != 0)
-                        .allMatch(
-                                index ->
-                                        first.getLocalFileDigests(index)
-                                                == second.getLocalFileDigests(index));
+                && haveEqualContents(
+                        first.getLocalFileDigestsList(), second.getLocalFileDigestsList());
+    }
+
+    /** Compares two {@code local_file_digests} of the same files, in which 0 is unknown. */
+    public static boolean haveEqualContents(List<Long> first, List<Long> second) {
+        return IntStream.range(0, Math.min(first.size(), second.size()))
+                .filter(index -> first.get(index) != 0 && second.get(index) != 0)
+                .allMatch(index -> first.get(index).equals(second.get(index)));
     }
 
     private static List<Long> listLocalFileDigests(Source source) {

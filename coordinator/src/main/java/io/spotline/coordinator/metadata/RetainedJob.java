@@ -9,11 +9,13 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.PublicationState;
 import io.spotline.protocol.message.RetainedData;
+import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageReport;
 import io.spotline.protocol.message.StateRecord;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,6 +27,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The acceptance and supersede rules for the records of one job. */
@@ -45,9 +48,16 @@ final class RetainedJob {
     private final NavigableMap<Long, StateRecord> recordsBySequence;
     private final Supplier<List<MetadataRecord>> listRetainingEnds;
     private final NavigableSet<Long> sequences = new TreeSet<>();
+
+    /**
+     * The records of the stages of branches. Requests do not read them, and there can be millions.
+     */
+    private final Set<Long> branchSequences = new HashSet<>();
+
     private final Map<Slot, Long> sequencesBySlot = new HashMap<>();
     private final Deque<Long> logSequences = new ArrayDeque<>();
     private boolean isCleaned;
+    private long lastSequence;
 
     /** The job adds its records to {@code recordsBySequence}, which all jobs share. */
     RetainedJob(
@@ -83,7 +93,7 @@ final class RetainedJob {
     }
 
     long getLastSequence() {
-        return sequences.last();
+        return lastSequence;
     }
 
     JobMetadata createMetadata() {
@@ -187,8 +197,16 @@ final class RetainedJob {
                                 new Slot(RecordCase.STORE_COPIES, slot.stageIndex())));
             }
         }
-        sequences.add(sequence);
+        (slot != null && isBranchStageSlot(slot) ? branchSequences : sequences).add(sequence);
+        lastSequence = sequence;
         recordsBySequence.put(sequence, added);
+    }
+
+    private boolean isBranchStageSlot(Slot slot) {
+        StageGraph graph = getSubmission().getGraph();
+        return slot.kind() != RecordCase.BRANCH_FAILED
+                && graph.getBranchesCount() > 0
+                && slot.stageIndex() >= graph.getStagesCount();
     }
 
     private void applyUpgrade(JobUpgraded upgrade) {
@@ -201,6 +219,7 @@ final class RetainedJob {
             // The clients of earlier releases did not request these side outputs.
             submission
                     .clearResumption()
+                    .clearCacheLookup()
                     .getGraphBuilder()
                     .setHasTsvColumns(true)
                     .setHasHeaderDefinitions(true);
@@ -310,7 +329,11 @@ final class RetainedJob {
             MetadataRecord record = retained.getRecord();
             if (record.hasJobSubmitted()) {
                 StateRecord.Builder trimmed = retained.toBuilder();
-                trimmed.getRecordBuilder().getJobSubmittedBuilder().clearGraph().clearResumption();
+                trimmed.getRecordBuilder()
+                        .getJobSubmittedBuilder()
+                        .clearGraph()
+                        .clearResumption()
+                        .clearCacheLookup();
                 recordsBySequence.put(retained.getSequence(), trimmed.build());
             } else if (!retained.hasLogMessage()
                     && !retained.hasJobUpgraded()
@@ -335,15 +358,20 @@ final class RetainedJob {
 
     void removeAllRecords() {
         sequences.forEach(recordsBySequence::remove);
+        branchSequences.forEach(recordsBySequence::remove);
     }
 
     long computeRetainedBytes() {
-        return createMetadata().records().stream().mapToLong(StateRecord::getSerializedSize).sum();
+        return Stream.concat(sequences.stream(), branchSequences.stream())
+                .map(recordsBySequence::get)
+                .mapToLong(StateRecord::getSerializedSize)
+                .sum();
     }
 
     private void removeRecord(@Nullable Long sequence) {
         if (sequence != null) {
             sequences.remove(sequence);
+            branchSequences.remove(sequence);
             recordsBySequence.remove(sequence);
         }
     }

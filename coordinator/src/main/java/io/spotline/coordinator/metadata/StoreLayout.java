@@ -1,5 +1,6 @@
 package io.spotline.coordinator.metadata;
 
+import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.storage.object.StorageUris;
@@ -13,6 +14,9 @@ public record StoreLayout(String storeUri) {
     private static final Pattern OWN_PATH =
             Pattern.compile(
                     "(checkpoints|task-logs)/[0-9a-f]{16}/.*|jars/\\d+/([0-9a-f]{64}\\.jar)?"
+                            + "|caches/"
+                            + CacheEntries.NAME_REGEX
+                            + "/((entries|data|uses|dependencies)/(?s:.*))?"
                             + "|decisions/\\d{12}|groups/\\d+/(descriptor|lease|probe|directories|c\\d)?");
 
     /**
@@ -65,6 +69,10 @@ public record StoreLayout(String storeUri) {
         return getUri("checkpoints/" + Identifiers.formatId(jobId));
     }
 
+    public String getCachesUri() {
+        return getUri(CacheEntries.DIRECTORY_NAME + "/");
+    }
+
     public String getTaskLogsUri() {
         return getUri("task-logs/");
     }
@@ -85,7 +93,13 @@ public record StoreLayout(String storeUri) {
 
     /** Returns the cluster's directories, those that identify its group last. */
     public List<String> listDirectoryUris() {
-        return Stream.of("checkpoints", "task-logs", "jars", "decisions", "groups")
+        return Stream.of(
+                        CacheEntries.DIRECTORY_NAME,
+                        "checkpoints",
+                        "task-logs",
+                        "jars",
+                        "decisions",
+                        "groups")
                 .map(this::getUri)
                 .toList();
     }

@@ -18,6 +18,7 @@ import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.coordinator.web.WebPage;
 import io.spotline.protocol.message.AttemptPage;
+import io.spotline.protocol.message.CacheList;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.ConnectionCounts;
 import io.spotline.protocol.message.CoordinatorStatus;
@@ -156,6 +157,21 @@ final class ApiRoutes {
     }
 
     private void addRetentionRoutes() {
+        addJsonRoute(
+                "GET /v1/caches",
+                "Lists the result caches.",
+                null,
+                CacheList.getDescriptor(),
+                _ -> getLeader().listCaches());
+        addJsonRoute(
+                "DELETE /v1/caches/{name}",
+                "Deletes a result cache that no unfinished job uses.",
+                null,
+                Empty.getDescriptor(),
+                request -> {
+                    getLeader().deleteCache(request.getPathParameter("name"));
+                    return Empty.getDefaultInstance();
+                });
         addJsonRoute(
                 "GET /v1/retained",
                 "Lists the ended jobs that retain data and can be resumed, oldest first.",

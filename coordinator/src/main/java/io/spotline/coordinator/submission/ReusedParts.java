@@ -1,6 +1,8 @@
 package io.spotline.coordinator.submission;
 
+import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.RetainedResults;
+import io.spotline.protocol.message.BranchLookup;
 import io.spotline.protocol.message.CommitDecided;
 import io.spotline.protocol.message.CommittedOutput;
 import io.spotline.protocol.message.JobSubmitted;
@@ -18,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** The part files that a reused sink left among the attempts of the job that wrote them. */
+/** The part files of reused sinks: among the attempts of the job that wrote them, or in a cache. */
 public final class ReusedParts {
     private ReusedParts() {}
 
@@ -53,11 +55,23 @@ public final class ReusedParts {
                 }
             }
         }
+        addCachedParts(job, commit, sourceUrisByPart);
         return sourceUrisByPart;
     }
 
     static UnpublishedParts describeParts(ObjectStore store, Stage sink, StageResult result) {
-        StageCompleted completion = result.getCompletion();
+        StoredFiles files = result.getStoredFiles();
+        return new UnpublishedParts(
+                store,
+                describeCommit(
+                        files.getPrefixUri(), files.getOwnerJobId(), sink, result.getCompletion()));
+    }
+
+    /**
+     * Returns a commit of only the parts of {@code sink}, which the job {@code jobId} has written.
+     */
+    public static OutputCommit describeCommit(
+            String outputUri, long jobId, Stage sink, StageCompleted completion) {
         List<OutputCommit.Part> parts =
                 IntStream.range(0, completion.getObjectIdsCount())
                         .mapToObj(
@@ -67,14 +81,31 @@ public final class ReusedParts {
                                                 completion.getStoredBytes(index),
                                                 completion.getDigests(index)))
                         .toList();
-        StoredFiles files = result.getStoredFiles();
-        return new UnpublishedParts(
-                store,
-                new OutputCommit(
-                        files.getPrefixUri(),
-                        files.getOwnerJobId(),
-                        List.of(
-                                new OutputCommit.Output(
-                                        sink.getOutputName(), sink.getFileSuffix(), parts))));
+        return new OutputCommit(
+                outputUri,
+                jobId,
+                List.of(
+                        new OutputCommit.Output(
+                                sink.getOutputName(), sink.getFileSuffix(), parts)));
+    }
+
+    /** The object id identifies a part, because a branch that runs again gets new ones. */
+    private static void addCachedParts(
+            JobSubmitted job, CommitDecided commit, Map<PartId, String> sourceUrisByPart) {
+        Map<Long, String> sourceUrisByObjectId = new HashMap<>();
+        for (BranchLookup branch : job.getCacheLookup().getBranchesList()) {
+            String filesUri = CacheEntries.formatFilesUri(job, branch.getEntry());
+            branch.getEntry().getStagesList().stream()
+                    .flatMap(stage -> stage.getCompletion().getObjectIdsList().stream())
+                    .forEach(objectId -> sourceUrisByObjectId.put(objectId, filesUri));
+        }
+        for (CommittedOutput output : commit.getOutputsList()) {
+            for (int partIndex = 0; partIndex < output.getObjectIdsCount(); partIndex++) {
+                String sourceUri = sourceUrisByObjectId.get(output.getObjectIds(partIndex));
+                if (sourceUri != null) {
+                    sourceUrisByPart.put(new PartId(output.getOutputName(), partIndex), sourceUri);
+                }
+            }
+        }
     }
 }

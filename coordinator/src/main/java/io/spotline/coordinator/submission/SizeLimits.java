@@ -14,7 +14,7 @@ public final class SizeLimits {
     static final int MAX_INPUT_FILE_COUNT = 250_000;
 
     /** The submission record with its pinned inputs, about 150 bytes per split. */
-    static final int MAX_PLAN_BYTES = 64 << 20;
+    public static final int MAX_PLAN_BYTES = 64 << 20;
 
     private SizeLimits() {}
 

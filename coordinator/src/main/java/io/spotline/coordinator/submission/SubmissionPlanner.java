@@ -3,7 +3,9 @@ package io.spotline.coordinator.submission;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.format.source.PinnedInputs;
 import io.spotline.plan.InputLimits;
+import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.Releases;
+import io.spotline.protocol.message.Branch;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobSubmitted;
@@ -79,6 +81,7 @@ public final class SubmissionPlanner {
                         .sum(),
                 PinnedInputs.MAX_BYTES);
         JobOptions options = resolveRetention(request.getOptions());
+        checkCacheOptions(options, request.getGraph());
         return JobSubmitted.newBuilder()
                 .setDefinition(
                         JobDefinition.newBuilder()
@@ -92,13 +95,48 @@ public final class SubmissionPlanner {
                                 .putAllArguments(request.getArgumentsMap())
                                 .setFingerprint(request.getGraph().getFingerprint())
                                 .setVerifyDeterminism(request.getVerifyDeterminism())
-                                .setRetainsNothing(options.getRetentionSeconds() == 0)
+                                .setRetainsNothing(
+                                        options.getRetentionSeconds() == 0
+                                                && options.getCacheName().isEmpty())
                                 .setOutputUri(normalizeOutputUri(request.getOutputUri()))
                                 .setCheckpointUri(layout.getCheckpointUri(jobId)))
                 .setGraph(request.getGraph())
                 .setOptions(options)
                 .setIdempotencyKey(request.getIdempotencyKey())
                 .build();
+    }
+
+    public static void checkCacheName(String name) throws RequestRefusedException {
+        if (!name.matches(CacheEntries.NAME_REGEX)) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "cache_name=\"%.100s\" must be 1 to 64 lower-case letters, digits, periods, hyphens or underscores, and start with a letter or a digit"
+                            .formatted(name));
+        }
+    }
+
+    private static void checkCacheOptions(JobOptions options, StageGraph graph)
+            throws RequestRefusedException {
+        checkJobLimit("cache_ttl_seconds", options.getCacheTtlSeconds());
+        checkJobLimit("max_cache_bytes", (double) options.getMaxCacheBytes());
+        String problem = null;
+        if (options.getCacheName().isEmpty()) {
+            if (options.getCacheTtlSeconds() > 0 || options.getMaxCacheBytes() > 0) {
+                problem =
+                        "cache_ttl_seconds (--cache-ttl) and max_cache_bytes (--cache-size) require cache_name (--cache)";
+            }
+        } else {
+            checkCacheName(options.getCacheName());
+            if (graph.getScattersCount() == 0) {
+                problem =
+                        "cache_name (--cache) saves branches, but the job does not call Pipeline.scatter; use --resume to reuse its stages";
+            } else if (graph.getStageIdentitiesCount() == 0
+                    || !graph.getBranchesList().stream().allMatch(Branch::hasIdentity)) {
+                problem = "cache_name requires a graph whose stages and branches have identities";
+            }
+        }
+        if (problem != null) {
+            throw ErrorCode.INVALID_REQUEST.createException(problem);
+        }
     }
 
     private static JobOptions resolveRetention(JobOptions options) throws RequestRefusedException {

@@ -19,8 +19,13 @@ public sealed interface DefinitionContext {
         }
     }
 
-    /** The definition whose files and digests are submitted. */
-    record Client(Map<String, String> arguments, ObjectStore store) implements DefinitionContext {
+    /**
+     * The definition whose files and digests are submitted.
+     *
+     * @param identifiesBranches whether the graph gets what the keys of a result cache need
+     */
+    record Client(Map<String, String> arguments, ObjectStore store, boolean identifiesBranches)
+            implements DefinitionContext {
         @Override
         public PinnedInputs createPinnedInputs() {
             return new PinnedInputs(store);

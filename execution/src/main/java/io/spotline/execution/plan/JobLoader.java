@@ -29,16 +29,18 @@ public final class JobLoader {
         }
     }
 
-    /**
-     * Loads {@code className} from {@code jar} in a class loader of its own, for a submission.
-     *
-     * @param store holds the files that {@link Job#define} loads
-     */
+    /** Loads a job that has no cache. */
     public static LoadedJob loadJob(
             Path jar, String className, Map<String, String> arguments, ObjectStore store)
             throws InvalidJobException {
+        return loadJob(jar, className, new DefinitionContext.Client(arguments, store, false));
+    }
+
+    /** Loads {@code className} from {@code jar} in a class loader of its own, for a submission. */
+    public static LoadedJob loadJob(Path jar, String className, DefinitionContext.Client context)
+            throws InvalidJobException {
         try (var _ = JobDefaultsScope.openScope()) {
-            return loadJob(jar, className, new DefinitionContext.Client(arguments, store), _ -> {});
+            return loadJob(jar, className, context, _ -> {});
         }
     }
 

@@ -160,7 +160,7 @@ final class JobScatters {
         return branch;
     }
 
-    private BranchPlan planBranch(int branchIndex) {
+    BranchPlan planBranch(int branchIndex) {
         int itemIndex = branchIndex;
         for (GraphScatter<?, ?> scatter : graph.getScatters()) {
             if (itemIndex < scatter.getNames().size()) {

@@ -130,13 +130,20 @@ public final class PlannedJob implements LoadedJob {
             Set<String> unverifiedOperatorNames = Set.of();
             switch (context) {
                 case DefinitionContext.Local _ -> {}
-                case DefinitionContext.Client _ -> {
+                case DefinitionContext.Client client -> {
                     stageGraph.setCapturedState(
                             CapturedValues.digestState(
                                     job.getClass(),
                                     Graph.listOperatorFunctions(graph.listNodes())));
                     // Last, because this initializes classes that a worker does not.
                     identifier.identifyStages(job.getClass(), stages, stageGraph);
+                    if (client.identifiesBranches()) {
+                        identifier.identifyBranches(
+                                job.getClass(),
+                                Graph.listOperatorFunctions(graph.listNodes()),
+                                scatters::planBranch,
+                                stageGraph);
+                    }
                 }
                 case DefinitionContext.Worker(JobStart start) -> {
                     try {

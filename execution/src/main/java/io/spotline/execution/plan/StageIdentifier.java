@@ -5,8 +5,10 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.execution.capture.OperatorFunctions;
 import io.spotline.execution.capture.OperatorIdentifier;
 import io.spotline.execution.capture.OperatorIdentity;
+import io.spotline.protocol.message.BranchShape;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageIdentity;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,6 +16,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 
 /** Computes the identities by which a resumed job finds its unchanged stages. */
 final class StageIdentifier {
@@ -33,49 +37,112 @@ final class StageIdentifier {
                                 .toList());
 
         for (PlannedStage stage : stages) {
-            StageContent content = stage.content();
-            StageIdentity.Builder identity =
-                    StageIdentity.newBuilder().setHasCommand(!content.commandArguments.isEmpty());
-            HashStream64 planHash = Hashing.xxh3_64().hashStream();
-            HashStream64 codeHash = Hashing.xxh3_64().hashStream();
-            HashStream64 valueHash = Hashing.xxh3_64().hashStream().putString(settings);
-            HashStream64 jarHash = Hashing.xxh3_64().hashStream();
-            content.operatorNames.stream()
-                    .filter(name -> !stage.stage().getOperatorNamesList().contains(name))
-                    .distinct()
-                    .forEach(identity::addDelegatingOperatorNames);
-            content.signatures.forEach(planHash::putString);
-            Set<String> readerNames = new TreeSet<>();
-            for (OperatorFunctions operator : content.operators) {
-                OperatorIdentity operatorIdentity = identifier.identifyOperator(operator);
-                jarHash.putLong(operatorIdentity.jarDigest());
-                codeHash.putLong(operatorIdentity.codeDigest());
-                valueHash.putLong(operatorIdentity.valueDigest());
-
-                readerNames.addAll(operatorIdentity.readerNames());
-                if (operatorIdentity.isUnknown()) {
-                    identity.setUnknownOperatorName(operator.operatorName());
-                }
-                if (operatorIdentity.isOpaque()) {
-                    identity.setOpaqueOperatorName(operator.operatorName());
-                }
-            }
-            identifier
-                    .digestAliasing()
-                    .ifPresentOrElse(
-                            valueHash::putLong,
-                            () -> identity.setUnknownOperatorName(stage.stage().getName()));
-            if (!readerNames.isEmpty()) {
+            StageIdentity identity = identifyStage(stage, identifier, settings);
+            graph.addStageIdentities(identity);
+            if (identity.getReaderNamesCount() > 0) {
                 graph.setHasCommands(true);
             }
-            graph.addStageIdentities(
-                    identity.addAllReaderNames(readerNames)
-                            .setPlanDigest(planHash.getAsLong())
-                            .setJarDigest(jarHash.getAsLong())
-                            .setCodeDigest(codeHash.getAsLong())
-                            .setValueDigest(valueHash.getAsLong())
-                            .build());
         }
+    }
+
+    /**
+     * Adds the identity of each branch, and the readers of its stages to their template stages.
+     * Call after {@link #identifyStages}.
+     *
+     * @param operators those outside branches
+     */
+    void identifyBranches(
+            Class<?> jobClass,
+            List<OperatorFunctions> operators,
+            IntFunction<BranchPlan> planBranch,
+            StageGraph.Builder graph) {
+        String settings = describeJvmSettings();
+        OperatorIdentifier identifier = new OperatorIdentifier(jobClass, operators);
+        Map<Integer, Set<String>> readerNamesByTemplateIndex = new HashMap<>();
+        for (int branchIndex = 0; branchIndex < graph.getBranchesCount(); branchIndex++) {
+            BranchShape shape =
+                    graph.getBranchShapes(graph.getBranches(branchIndex).getShapeIndex());
+            BranchPlan plan = planBranch.apply(branchIndex);
+            List<StageIdentity> identities =
+                    plan.stages().stream()
+                            .map(stage -> identifyStage(stage, identifier, settings))
+                            .toList();
+            for (int index = 0; index < identities.size(); index++) {
+                readerNamesByTemplateIndex
+                        .computeIfAbsent(
+                                shape.getStages(index).getTemplateIndex(), _ -> new TreeSet<>())
+                        .addAll(identities.get(index).getReaderNamesList());
+            }
+            graph.getBranchesBuilder(branchIndex).setIdentity(combineIdentities(identities));
+        }
+        readerNamesByTemplateIndex.forEach(
+                (index, readerNames) -> {
+                    graph.getStageIdentitiesBuilder(index).addAllReaderNames(readerNames);
+                    if (!readerNames.isEmpty()) {
+                        graph.setHasCommands(true);
+                    }
+                });
+    }
+
+    private static StageIdentity combineIdentities(List<StageIdentity> identities) {
+        ToLongFunction<ToLongFunction<StageIdentity>> combineDigests =
+                getDigest ->
+                        Hashing.xxh3_64()
+                                .hashStream()
+                                .putLongArray(identities.stream().mapToLong(getDigest).toArray())
+                                .getAsLong();
+        StageIdentity.Builder result = StageIdentity.newBuilder();
+        // This keeps the name of the last unknown operator, and that of the last opaque one.
+        identities.forEach(result::mergeFrom);
+        return result.clearReaderNames()
+                .clearDelegatingOperatorNames()
+                .setPlanDigest(combineDigests.applyAsLong(StageIdentity::getPlanDigest))
+                .setCodeDigest(combineDigests.applyAsLong(StageIdentity::getCodeDigest))
+                .setJarDigest(combineDigests.applyAsLong(StageIdentity::getJarDigest))
+                .setValueDigest(combineDigests.applyAsLong(StageIdentity::getValueDigest))
+                .build();
+    }
+
+    private static StageIdentity identifyStage(
+            PlannedStage stage, OperatorIdentifier identifier, String settings) {
+        StageContent content = stage.content();
+        StageIdentity.Builder identity =
+                StageIdentity.newBuilder().setHasCommand(!content.commandArguments.isEmpty());
+        HashStream64 planHash = Hashing.xxh3_64().hashStream();
+        HashStream64 codeHash = Hashing.xxh3_64().hashStream();
+        HashStream64 valueHash = Hashing.xxh3_64().hashStream().putString(settings);
+        HashStream64 jarHash = Hashing.xxh3_64().hashStream();
+        content.operatorNames.stream()
+                .filter(name -> !stage.stage().getOperatorNamesList().contains(name))
+                .distinct()
+                .forEach(identity::addDelegatingOperatorNames);
+        content.signatures.forEach(planHash::putString);
+        Set<String> readerNames = new TreeSet<>();
+        for (OperatorFunctions operator : content.operators) {
+            OperatorIdentity operatorIdentity = identifier.identifyOperator(operator);
+            jarHash.putLong(operatorIdentity.jarDigest());
+            codeHash.putLong(operatorIdentity.codeDigest());
+            valueHash.putLong(operatorIdentity.valueDigest());
+
+            readerNames.addAll(operatorIdentity.readerNames());
+            if (operatorIdentity.isUnknown()) {
+                identity.setUnknownOperatorName(operator.operatorName());
+            }
+            if (operatorIdentity.isOpaque()) {
+                identity.setOpaqueOperatorName(operator.operatorName());
+            }
+        }
+        identifier
+                .digestAliasing()
+                .ifPresentOrElse(
+                        valueHash::putLong,
+                        () -> identity.setUnknownOperatorName(stage.stage().getName()));
+        return identity.addAllReaderNames(readerNames)
+                .setPlanDigest(planHash.getAsLong())
+                .setJarDigest(jarHash.getAsLong())
+                .setCodeDigest(codeHash.getAsLong())
+                .setValueDigest(valueHash.getAsLong())
+                .build();
     }
 
     private String describeJvmSettings() {

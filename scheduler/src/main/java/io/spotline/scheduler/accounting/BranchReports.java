@@ -27,6 +27,7 @@ final class BranchReports {
     static BranchCounts countBranches(JobRun job) {
         return BranchCounts.newBuilder()
                 .setPendingCount(job.branches.getPendingCount())
+                .setCachedCount(job.cache.getCachedCount())
                 .setRunningCount(job.branches.getRunningBranches().size())
                 .setCompletedCount(
                         job.branches.getEndedBranches().size() - job.branches.getFailures().size())

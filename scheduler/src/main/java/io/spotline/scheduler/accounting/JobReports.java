@@ -29,6 +29,11 @@ public final class JobReports {
                             Identifiers.formatId(job.submission.getResumption().getSourceJobId()))
                     .setReusedComputeSeconds(job.reuse.originalComputeMicros / 1e6);
         }
+        if (job.submission.hasCacheLookup()) {
+            job.counters
+                    .setCacheName(job.submission.getOptions().getCacheName())
+                    .setReusedComputeSeconds(job.reuse.computeMicros / 1e6);
+        }
         if (!job.branches.getScatters().isEmpty()) {
             job.counters.setBranchCounts(BranchReports.countBranches(job));
         }
@@ -57,7 +62,8 @@ public final class JobReports {
                 createSummary(job, nowMicros)
                         .mergeFrom(job.history.build())
                         .setBreakdown(ledger.createBreakdown(job));
-        report.setRejectedRecordCount(job.rejectedRecordCount);
+        report.setRejectedRecordCount(job.rejectedRecordCount)
+                .addAllCacheMisses(job.cache.listMisses());
         job.submission
                 .getGraph()
                 .getCounterNamesList()

@@ -132,6 +132,12 @@ public final class ClusterScheduler implements Scheduler {
                     components.partRebuilder.rebuildParts(job, partitionIndexesByOutputName);
                 }
             }
+            case SchedulerEvent.SaveFinished(long jobId, int branchIndex) -> {
+                JobRun job = jobsById.get(jobId);
+                if (job != null) {
+                    job.cache.finishSave(job.branches.startBranch(branchIndex));
+                }
+            }
             case SchedulerEvent.CancellationPending(long jobId) -> {
                 JobRun job = jobsById.get(jobId);
                 if (job != null) {
@@ -350,6 +356,7 @@ public final class ClusterScheduler implements Scheduler {
             components.ledger.updateWorkers();
         } else if (job != null) {
             applyJobRecord(job, record);
+            components.cacher.adoptBranches(job);
         }
     }
 
@@ -428,6 +435,7 @@ public final class ClusterScheduler implements Scheduler {
         }
         jobsById.put(job.id, job);
         components.reuser.addJob(job);
+        components.cacher.adoptBranches(job);
         components.ledger.addJob(job);
         components.accountant.billSubmission(job);
         components.health.addJob(job);
@@ -468,6 +476,7 @@ public final class ClusterScheduler implements Scheduler {
         components.verifier.removeJob(job);
         components.repeater.removeJob(job);
         components.reuser.removeJob(job);
+        components.cacher.removeJob(job);
         components.ledger.removeJob(job);
         if (hasStarted) {
             components.estimator.recordJobEnd();
@@ -524,6 +533,7 @@ public final class ClusterScheduler implements Scheduler {
             if (hasEnoughWorkers && !job.isEnding) {
                 components.admitter.admitBranches(job);
             }
+            components.cacher.saveBranches(job);
             if (!PartRebuilder.isRebuilding(job)) {
                 components.progress.proposeRecords(job, components.divisions::promoteRuns);
             }

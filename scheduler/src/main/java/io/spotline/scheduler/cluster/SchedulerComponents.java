@@ -50,6 +50,7 @@ import io.spotline.scheduler.protection.LayoutPolicy;
 import io.spotline.scheduler.protection.PiecePolicy;
 import io.spotline.scheduler.protection.ProtectionPlanner;
 import io.spotline.scheduler.protection.StoreCopyPolicy;
+import io.spotline.scheduler.reuse.BranchCacher;
 import io.spotline.scheduler.reuse.RetainedJobs;
 import io.spotline.scheduler.reuse.StageReuser;
 import io.spotline.scheduler.splitting.AttemptSplitter;
@@ -89,6 +90,7 @@ final class SchedulerComponents {
     final StoreCopyPolicy storeCopyPolicy;
     final JobProgress progress;
     final StageReuser reuser;
+    final BranchCacher cacher;
     final RetainedJobs retainedJobs;
     final InventoryQueue inventories;
     final DiskReclaimer reclaimer;
@@ -169,6 +171,7 @@ final class SchedulerComponents {
                         outages,
                         expectedWorkers,
                         outbox);
+        cacher = new BranchCacher(reuser, checkpoints, outbox);
         retainedJobs = new RetainedJobs(fleet, outbox);
         inventories = new InventoryQueue(jobsById, catalog, lineage, outbox);
         diskArbiter =

@@ -38,6 +38,9 @@ public final class BranchAdmitter {
     public void admitBranches(JobRun job) {
         boolean followsRunningScatter = false;
         for (ScatterRun scatter : job.branches.getScatters()) {
+            if (job.cache.isUndecided(scatter)) {
+                return;
+            }
             if (scatter.hasPendingBranches()) {
                 boolean hasSharedInputs =
                         scatter.sharedStages.stream().allMatch(StageRun::isCompleted);

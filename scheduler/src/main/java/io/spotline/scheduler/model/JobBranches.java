@@ -184,6 +184,7 @@ public final class JobBranches {
         }
         branch.state = BranchRun.State.COMPLETED;
         job.addRejectedRecordCount(branch.rejectedRecordCount);
+        job.cache.recordCompletion(branch);
         ScatterRun scatter = branch.scatter;
         scatter.completedCount++;
         scatter.completedSourceBytes += branch.sourceBytes;
@@ -241,9 +242,15 @@ public final class JobBranches {
         }
     }
 
-    /** Returns whether {@code stage} gathers a dataset of branches of which some have not ended. */
+    /**
+     * Returns whether {@code stage} gathers a dataset of branches of which some have not ended or
+     * are being saved.
+     */
     public boolean isAwaitedBy(StageRun stage) {
-        return stage.plan.hasGather()
-                && !scatters.get(stage.plan.getGather().getScatterIndex()).hasEnded();
+        if (!stage.plan.hasGather()) {
+            return false;
+        }
+        ScatterRun scatter = scatters.get(stage.plan.getGather().getScatterIndex());
+        return !scatter.hasEnded() || job.cache.isSaving(scatter);
     }
 }

@@ -8,6 +8,7 @@ import io.spotline.protocol.message.Resumption;
 import io.spotline.protocol.message.ReuseOrder;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
+import io.spotline.protocol.message.StageResult;
 import io.spotline.protocol.message.StageReuse;
 import io.spotline.protocol.message.StoredFiles;
 import java.util.HashMap;
@@ -15,10 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** What a job takes over from the job that it resumes. Empty for any other job. */
+/** What a job takes over from the job that it resumes, and from its cache. */
 public final class JobReuse {
     private final JobSubmitted submission;
     private Resumption resumption = Resumption.getDefaultInstance();
+    private final Map<Integer, StageReuse> cachedStagesByIndex = new HashMap<>();
 
     /** The reused stages that have tasks, ascending. */
     public List<Integer> stageIndexes = List.of();
@@ -49,8 +51,7 @@ public final class JobReuse {
 
     JobReuse(JobSubmitted submission) {
         this.submission = submission;
-        isAwaitingDependencies =
-                !Resumptions.listDependencies(submission.getResumption()).isEmpty();
+        isAwaitingDependencies = !Resumptions.listAllDependencies(submission).isEmpty();
     }
 
     /** Fixes the reused stages. */
@@ -77,7 +78,13 @@ public final class JobReuse {
     public StageReuse getStage(int stageIndex) {
         return stageIndex < resumption.getStagesCount()
                 ? resumption.getStages(stageIndex)
-                : StageReuse.getDefaultInstance();
+                : cachedStagesByIndex.getOrDefault(stageIndex, StageReuse.getDefaultInstance());
+    }
+
+    /** Call after {@link #applyChanges}. */
+    public void addCachedStage(StageRun stage, StageResult result) {
+        computeMicros += RetainedResults.sumSlotMicros(stage.plan, result.getCompletion());
+        cachedStagesByIndex.put(stage.index, StageReuse.newBuilder().setResult(result).build());
     }
 
     ReuseOrder createOrder() {
@@ -100,7 +107,7 @@ public final class JobReuse {
 
     /** Returns how the reuse of a stage has been checked, or why the stage is not reused. */
     public String describeStage(int stageIndex) {
-        if (isAwaitingDependencies) {
+        if (isAwaitingDependencies && stageIndex < submission.getResumption().getStagesCount()) {
             StageReuse planned = submission.getResumption().getStages(stageIndex);
             return planned.hasResult()
                     ? "the workers have not yet checked the recorded dependencies"

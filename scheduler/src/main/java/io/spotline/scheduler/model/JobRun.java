@@ -53,6 +53,7 @@ public final class JobRun {
     private final JobStart jobStart;
     public final JobStages stages;
     public final JobBranches branches;
+    public final JobCache cache;
     public final BranchTotals branchTotals = new BranchTotals();
 
     /** The stages whose commands state several cores, or their memory, except in ended branches. */
@@ -230,6 +231,7 @@ public final class JobRun {
         }
         branches = new JobBranches(this, planStages);
         stages = new JobStages(Collections.unmodifiableList(planStages), branches);
+        cache = new JobCache(this);
         usedStageCount += branches.countUnconditionalStages();
         updateDepths(planStages);
     }

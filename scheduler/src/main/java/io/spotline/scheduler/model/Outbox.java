@@ -67,6 +67,10 @@ public final class Outbox {
         commands.add(new SchedulerCommand.LogMessage(jobId, message));
     }
 
+    public void addCommand(SchedulerCommand command) {
+        commands.add(command);
+    }
+
     public List<SchedulerCommand> drainCommands() {
         List<SchedulerCommand> result = commands;
         commands = new ArrayList<>();

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sums over the partitions of one stage that have a result. */
 public final class StageResults {
+    /** The record of the completed stage of a branch, in a job with a cache. */
+    public @Nullable StageCompleted completion;
+
     private final StageRun stage;
     private final SortedMap<Integer, Long> heavyBytesByBucket = new TreeMap<>();
 
@@ -150,6 +153,9 @@ public final class StageResults {
 
     /** Takes over the sums that {@code record} holds only for the whole stage. */
     public void adoptTotals(StageCompleted record) {
+        if (stage.branch != null && stage.job.submission.hasCacheLookup()) {
+            completion = record;
+        }
         spilledBytes = record.getSpilledBytes();
         bucketSample = null;
         largestBytesByBucket.clear();

@@ -110,6 +110,7 @@ public final class JobProgress {
         if (!job.isEnding
                 && job.stallReason.isEmpty()
                 && !job.reuse.isUnchecked
+                && !job.cache.isSaving()
                 && job.completionMicros.size() == job.usedStageCount) {
             job.setEnding(true);
             outbox.proposeRecord(
@@ -214,6 +215,18 @@ public final class JobProgress {
      * result.
      */
     public void failStaleReuse(StageRun stage, String evidence) {
+        if (stage.branch != null) {
+            failJob(
+                    stage.job,
+                    Failure.newBuilder()
+                            .setMessage(
+                                    "the cache entry of %s is damaged, and cannot be rebuilt: %s. The entry is discarded, so submit the job again"
+                                            .formatted(stage, evidence))
+                            .setStageName(stage.plan.getName())
+                            .setBranchName(stage.getBranchName())
+                            .build());
+            return;
+        }
         String sourceId =
                 Identifiers.formatId(stage.job.submission.getResumption().getSourceJobId());
         String releaseName = stage.job.submission.getGraph().getCapturedState().getReleaseName();
@@ -235,6 +248,9 @@ public final class JobProgress {
     }
 
     private void proposeFailure(JobRun job) {
+        if (job.cache.isSaving()) {
+            return;
+        }
         Failure failure = unproposedFailuresByJob.remove(job);
         if (failure != null) {
             JobReport report =

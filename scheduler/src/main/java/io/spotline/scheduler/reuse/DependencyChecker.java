@@ -42,7 +42,7 @@ final class DependencyChecker {
         long firstReplyMicros = Long.MAX_VALUE;
 
         Check(JobRun job) {
-            unconfirmedStages = Resumptions.listDependencies(job.submission.getResumption());
+            unconfirmedStages = Resumptions.listAllDependencies(job.submission);
         }
     }
 
@@ -119,7 +119,10 @@ final class DependencyChecker {
             job.reuse.stallReason =
                     "no registered worker has the unchanged programs and files of the reused %s: %s"
                             .formatted(
-                                    job.stages.get(stageIndex), check.differences.get(stageIndex));
+                                    stageIndex < job.stages.getPlanStages().size()
+                                            ? job.stages.get(stageIndex)
+                                            : "cache entries",
+                                    check.differences.get(stageIndex));
             return true;
         }
         return false;

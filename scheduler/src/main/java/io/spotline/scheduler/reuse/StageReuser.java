@@ -106,27 +106,31 @@ public final class StageReuser {
         job.reuse.applyChanges(changes);
         job.reuse.isAwaitingFiles = !job.reuse.stageIndexes.isEmpty();
         job.reuse.isUnchecked = job.reuse.isAwaitingFiles;
-        for (StageRun stage : job.stages) {
-            StageReuse reuse = job.reuse.getStage(stage.index);
-            StageResult result = reuse.getResult();
-            if (reuse.hasResult()) {
-                progress.applyResolution(
-                        job,
-                        StageResolved.newBuilder()
-                                .setStageIndex(stage.index)
-                                .setLayout(result.getLayout())
-                                .build(),
-                        job.submittedMicros);
-            }
-            if (result.hasCompletion()) {
-                progress.applyCompletion(job, result.getCompletion(), job.submittedMicros);
-            }
-            if (RetainedResults.isSaved(result)) {
-                checkpoints.adoptCheckpoint(stage, result.getStoredFiles().getObjectIdsList());
-            }
-        }
+        job.cache.applyChanges(changes);
+        job.stages.forEach(this::adoptStage);
         if (job.reuse.isAwaitingFiles) {
             checksByJob.put(job, new Check());
+        }
+    }
+
+    void adoptStage(StageRun stage) {
+        JobRun job = stage.job;
+        StageReuse reuse = job.reuse.getStage(stage.index);
+        StageResult result = reuse.getResult();
+        if (reuse.hasResult()) {
+            progress.applyResolution(
+                    job,
+                    StageResolved.newBuilder()
+                            .setStageIndex(stage.index)
+                            .setLayout(result.getLayout())
+                            .build(),
+                    job.submittedMicros);
+        }
+        if (result.hasCompletion()) {
+            progress.applyCompletion(job, result.getCompletion(), job.submittedMicros);
+        }
+        if (RetainedResults.isSaved(result)) {
+            checkpoints.adoptCheckpoint(stage, result.getStoredFiles().getObjectIdsList());
         }
     }
 

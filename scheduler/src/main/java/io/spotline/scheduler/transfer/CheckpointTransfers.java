@@ -437,7 +437,7 @@ public final class CheckpointTransfers {
             }
             if (!partition.isUploading
                     && !partition.holders.isEmpty()
-                    && !partition.stage.job.isEnding) {
+                    && (!partition.stage.job.isEnding || partition.stage.job.cache.isSaving())) {
                 WorkerState writer = Collections.min(partition.holders, WRITER_ORDER);
                 // Without a holder that reaches the store, the upload waits for another copy.
                 if (fleet.mayUseStore(writer) || !replicator.addHolder(partition)) {

@@ -137,7 +137,8 @@ public final class DependencyStore {
             byte[] bytes =
                     store.callUntilAvailable(
                             objects -> isEnded ? new byte[0] : objects.readBytes(uri));
-            return DependencyRecords.createId(id.getOwnerJobId(), bytes).equals(id)
+            return DependencyRecords.createId(id.getOwnerJobId(), bytes).getDigest()
+                            == id.getDigest()
                     ? Optional.of(DependencyRecord.parseFrom(bytes))
                     : Optional.empty();
         } catch (IOException e) {

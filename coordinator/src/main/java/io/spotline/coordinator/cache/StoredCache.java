@@ -1,0 +1,154 @@
+package io.spotline.coordinator.cache;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.spotline.protocol.CacheEntries;
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.CacheEntry;
+import io.spotline.protocol.message.CacheUse;
+import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectNotFoundException;
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.ParallelTransfers;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The objects of one cache; see docs/storage.md. An entry exists while its descriptor does, which
+ * is written after its data and deleted before it.
+ *
+ * @param uri ends in a slash
+ */
+record StoredCache(ObjectStore store, String uri) {
+    private static final Pattern DESCRIPTOR_NAME =
+            Pattern.compile("(([0-9a-f]{32})-[0-9a-f]{16})-(\\d{1,18})");
+    private static final int NAME_DIGIT_COUNT = 16;
+
+    /** What the name of a descriptor says. {@code byteCount} is the size of the entry's data. */
+    record Descriptor(String uri, String entryId, String keyId, long byteCount) {
+        String getVersion() {
+            return entryId.substring(keyId.length());
+        }
+    }
+
+    static String getBranchId(String keyId) {
+        return keyId.substring(0, NAME_DIGIT_COUNT);
+    }
+
+    /** Returns the newest descriptors first. */
+    List<Descriptor> listDescriptors() throws IOException {
+        List<Descriptor> descriptors = new ArrayList<>();
+        String prefix = uri + "entries/";
+        for (ObjectInfo object : store.listObjects(prefix)) {
+            Matcher name = DESCRIPTOR_NAME.matcher(object.uri().substring(prefix.length()));
+            if (name.matches()) {
+                descriptors.add(
+                        new Descriptor(
+                                object.uri(),
+                                name.group(1),
+                                name.group(2),
+                                Long.parseLong(name.group(3))));
+            }
+        }
+        descriptors.sort(Comparator.comparing(Descriptor::getVersion).reversed());
+        return descriptors;
+    }
+
+    /** Returns empty if the descriptor is absent or damaged. */
+    Optional<CacheEntry> readEntry(Descriptor descriptor) throws IOException {
+        return readMessage(descriptor.uri(), CacheEntry.parser());
+    }
+
+    boolean hasEntry(CacheEntry entry, long byteCount) throws IOException {
+        return store.findObject(formatDescriptorPrefix(entry) + byteCount).isPresent();
+    }
+
+    void writeEntry(CacheEntry entry, long byteCount) throws IOException {
+        writeMessage(formatDescriptorPrefix(entry) + byteCount, entry);
+    }
+
+    /** Leaves the entry's data to the jobs that read it. */
+    void deleteDescriptor(CacheEntry entry) throws IOException {
+        store.deleteObjects(
+                store.listObjects(formatDescriptorPrefix(entry)).stream()
+                        .map(ObjectInfo::uri)
+                        .toList());
+    }
+
+    private String formatDescriptorPrefix(CacheEntry entry) {
+        return uri + "entries/" + CacheEntries.formatEntryId(entry) + "-";
+    }
+
+    /** Returns the ids of the entries that have data, also those without a descriptor. */
+    List<String> listDataIds() throws IOException {
+        return listDirectoryNames(store, uri + "data/");
+    }
+
+    static List<String> listDirectoryNames(ObjectStore store, String prefix) throws IOException {
+        return store.listAllPages(prefix, false).directoryUris().stream()
+                .map(directoryUri -> directoryUri.substring(prefix.length()).replace("/", ""))
+                .toList();
+    }
+
+    void deleteData(String entryId) throws IOException {
+        store.deletePrefix(uri + "data/" + entryId);
+    }
+
+    /** Returns the intact uses, the newest first. */
+    List<CacheUse> readUses() throws IOException {
+        Queue<CacheUse> uses = new ConcurrentLinkedQueue<>();
+        ParallelTransfers.transferAll(
+                store.listObjects(uri + "uses/"),
+                object -> readMessage(object.uri(), CacheUse.parser()).ifPresent(uses::add));
+        return uses.stream()
+                .sorted(Comparator.comparingLong(CacheUse::getTimeMicros).reversed())
+                .toList();
+    }
+
+    void writeUse(CacheUse use) throws IOException {
+        writeMessage(formatUseUri(use), use);
+    }
+
+    String formatUseUri(CacheUse use) {
+        return uri + "uses/" + Identifiers.formatId(use.getJobId());
+    }
+
+    void deleteAllObjects() throws IOException {
+        store.deletePrefix(uri + "entries");
+        store.deletePrefix(uri);
+    }
+
+    private void writeMessage(String objectUri, MessageLite message) throws IOException {
+        byte[] bytes = message.toByteArray();
+        store.putBytes(
+                objectUri,
+                ByteBuffer.allocate(bytes.length + Long.BYTES)
+                        .put(bytes)
+                        .putLong(Hashing.xxh3_64().hashBytesToLong(bytes))
+                        .array());
+    }
+
+    private <T> Optional<T> readMessage(String objectUri, Parser<T> parser) throws IOException {
+        try {
+            byte[] bytes = store.readBytes(objectUri);
+            int length = bytes.length - Long.BYTES;
+            return length >= 0
+                            && ByteBuffer.wrap(bytes).getLong(length)
+                                    == Hashing.xxh3_64().hashBytesToLong(bytes, 0, length)
+                    ? Optional.of(parser.parseFrom(bytes, 0, length))
+                    : Optional.empty();
+        } catch (ObjectNotFoundException | InvalidProtocolBufferException _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.spotline.protocol;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.protocol.message.CacheEntry;
+import io.spotline.protocol.message.CacheKey;
+import io.spotline.protocol.message.DependencyRecordId;
+import io.spotline.protocol.message.JobSubmitted;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Names the entries of result caches and their objects; see {@code CacheEntry}. */
+public final class CacheEntries {
+    public static final String DIRECTORY_NAME = "caches";
+
+    /** In lower case, because some file systems ignore case. */
+    public static final String NAME_REGEX = "[a-z0-9][a-z0-9._-]{0,63}";
+
+    private CacheEntries() {}
+
+    /** {@code checkpointUri} is that of any job of the cluster. The result ends in a slash. */
+    public static String formatCacheUri(String checkpointUri, String cacheName) {
+        int storeUriLength = checkpointUri.lastIndexOf('/', checkpointUri.lastIndexOf('/') - 1);
+        return "%s/%s/%s/"
+                .formatted(checkpointUri.substring(0, storeUriLength), DIRECTORY_NAME, cacheName);
+    }
+
+    /** The keys of one branch name share the first 16 digits. */
+    public static String formatKeyId(CacheKey key) {
+        return Identifiers.formatId(key.getNameDigest())
+                + Identifiers.formatId(Hashing.xxh3_64().hashBytesToLong(key.toByteArray()));
+    }
+
+    public static String formatEntryId(CacheEntry entry) {
+        return formatKeyId(entry.getKey()) + "-" + Identifiers.formatId(entry.getVersionMicros());
+    }
+
+    /** Returns the prefix of the partitions of stage {@code shapeStageIndex} of {@code entry}. */
+    public static String formatStageUri(JobSubmitted job, CacheEntry entry, int shapeStageIndex) {
+        return formatDataUri(job, entry) + "/" + shapeStageIndex + "/";
+    }
+
+    /**
+     * Returns the directory that has the output files of {@code entry}, named as among a job's
+     * attempts.
+     */
+    public static String formatFilesUri(JobSubmitted job, CacheEntry entry) {
+        return formatDataUri(job, entry) + "/files";
+    }
+
+    private static String formatDataUri(JobSubmitted job, CacheEntry entry) {
+        return formatCacheUri(
+                        job.getDefinition().getCheckpointUri(), job.getOptions().getCacheName())
+                + "data/"
+                + formatEntryId(entry);
+    }
+
+    public static Stream<DependencyRecordId> streamDependencyIds(CacheEntry entry) {
+        return entry.getStagesList().stream()
+                .flatMap(
+                        stage ->
+                                stage
+                                        .getCompletion()
+                                        .getSideOutput()
+                                        .getDependencies()
+                                        .getRecordIdsList()
+                                        .stream());
+    }
+
+    /**
+     * Numbers the distinct dependency records of the entries that {@code job} has found. In a
+     * {@code DependencyCheck}, each counts as a stage after those of {@code StageGraph.stages}.
+     */
+    public static Map<DependencyRecordId, Integer> indexDependencyIds(JobSubmitted job) {
+        Map<DependencyRecordId, Integer> indexesById = new LinkedHashMap<>();
+        job.getCacheLookup().getBranchesList().stream()
+                .flatMap(branch -> streamDependencyIds(branch.getEntry()))
+                .forEach(
+                        id ->
+                                indexesById.putIfAbsent(
+                                        id, job.getGraph().getStagesCount() + indexesById.size()));
+        return indexesById;
+    }
+}
