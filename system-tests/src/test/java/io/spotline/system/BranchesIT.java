@@ -1,19 +1,24 @@
 package io.spotline.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.cli.option.WaitOptions;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.CacheMiss;
+import io.spotline.protocol.message.CacheReport;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.storage.manifest.OutputManifest;
+import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.output.OutputReader;
 import io.spotline.system.jobs.SampleBranchesJob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +30,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BranchesIT {
+    private static final JobOptions CACHE_OPTIONS =
+            JobOptions.newBuilder().setCacheName("nightly").build();
+
     @TempDir private Path directory;
 
     /**
@@ -52,9 +60,10 @@ class BranchesIT {
         return readFiles(output);
     }
 
-    private Map<String, String> downloadFiles(TestCluster cluster) throws IOException {
+    private Map<String, String> downloadFiles(TestCluster cluster, String outputUri)
+            throws IOException {
         Path output = Files.createTempDirectory(directory, "download");
-        new OutputReader(cluster.store).downloadOutput(TestCluster.OUTPUT_URI, output);
+        new OutputReader(cluster.store).downloadOutput(outputUri, output);
         return readFiles(output);
     }
 
@@ -94,7 +103,7 @@ class BranchesIT {
             cluster.releaseStage(1);
 
             JobReport report = cluster.awaitState(jobId, JobStates.COMPLETED);
-            assertThat(downloadFiles(cluster))
+            assertThat(downloadFiles(cluster, TestCluster.OUTPUT_URI))
                     .isEqualTo(runLocally(arguments))
                     .containsKeys("rows/gated.tsv", "sums/s1/part-00000.tsv");
             assertThat(report.getRejectedRecordCount()).isEqualTo(samples.size());
@@ -133,7 +142,7 @@ class BranchesIT {
             cluster.releaseStage(0);
 
             JobReport report = cluster.awaitState(jobId, JobStates.COMPLETED);
-            assertThat(downloadFiles(cluster))
+            assertThat(downloadFiles(cluster, TestCluster.OUTPUT_URI))
                     .isEqualTo(runLocally(createArguments(List.of("s1", "gated", "s22"))));
             assertThat(report.getFailedBranchesList())
                     .extracting(Failure::getBranchName)
@@ -154,6 +163,121 @@ class BranchesIT {
                     .satisfiesExactly(
                             branch -> assertThat(branch.cause()).contains("truncated.txt"),
                             branch -> assertThat(branch.cause()).contains("signal 11"));
+        }
+    }
+
+    private JobReport runWithCache(
+            TestCluster cluster, Map<String, String> arguments, String outputName)
+            throws Exception {
+        String outputUri = TestCluster.OUTPUT_URI + outputName;
+        JobReport report =
+                cluster.awaitState(
+                        cluster.submitJob(
+                                SampleBranchesJob.class, arguments, outputUri, CACHE_OPTIONS),
+                        JobStates.COMPLETED);
+        assertThat(downloadFiles(cluster, outputUri)).isEqualTo(runLocally(arguments));
+        assertThat(report.getRejectedRecordCount())
+                .isEqualTo(arguments.get("samples").split(",").length);
+        return report;
+    }
+
+    private static Map<String, List<String>> listMisses(JobReport report) {
+        return report.getCacheMissesList().stream()
+                .collect(Collectors.toMap(CacheMiss::getReason, CacheMiss::getBranchNamesList));
+    }
+
+    @Test
+    void reusesUnchangedBranchesOfCache() throws Exception {
+        Map<String, String> arguments =
+                new HashMap<>(
+                        createArguments(List.of("s1", "s22", "s333", "s4", "gated", "crashing")));
+        Path input = Path.of(arguments.get("input"));
+        try (TestCluster cluster = new TestCluster(directory, "cache")) {
+            // The job fails only once the other branches have completed.
+            Path crashSignal = directory.resolve("crash");
+            arguments.put("crash", "until [ -e " + crashSignal + " ]; do sleep 0.1; done; exit 1");
+            arguments.put("samples", "s1,s22,s333,crashing");
+            String failedId =
+                    cluster.submitJob(
+                            SampleBranchesJob.class,
+                            arguments,
+                            TestCluster.OUTPUT_URI,
+                            CACHE_OPTIONS);
+            cluster.awaitReport(
+                    failedId,
+                    "three branches have completed",
+                    job -> job.getBranchCounts().getCompletedCount() == 3);
+            assertThatThrownBy(() -> cluster.client.deleteCache("nightly"))
+                    .hasMessageContaining(failedId);
+            Files.createFile(crashSignal);
+            cluster.awaitState(failedId, JobStates.FAILED);
+            cluster.client.deleteRetainedData(failedId);
+            cluster.revokeWorkers();
+            cluster.startWorkers();
+
+            Files.writeString(input.resolve("s22.txt"), "1000\n", StandardOpenOption.APPEND);
+            arguments.put("samples", "s4,s333,s22,s1");
+            JobReport second = runWithCache(cluster, arguments, "2");
+            assertThat(listMisses(second))
+                    .isEqualTo(
+                            Map.of(
+                                    "the cache has no branch of this name",
+                                    List.of("s4"),
+                                    "its input files have changed",
+                                    List.of("s22")));
+            assertThat(second.getBranchCounts().getCachedCount()).isEqualTo(2);
+            assertThat(second.getCountersMap())
+                    .containsEntry(
+                            "numbers",
+                            1
+                                    + Stream.of("s4", "s333", "s22", "s1")
+                                            .mapToLong(BranchesIT::countLines)
+                                            .sum());
+
+            // A new leader takes the same entries, and rebuilds the damaged partitions and files.
+            for (ObjectInfo object :
+                    cluster.store.listObjects(TestCluster.STORE_URI + "/caches/nightly/data/")) {
+                cluster.store.putBytes(object.uri(), new byte[(int) object.length()]);
+            }
+            arguments.put("samples", "s1,gated,s4");
+            cluster.holdStage(0);
+            String thirdId =
+                    cluster.submitJob(
+                            SampleBranchesJob.class,
+                            arguments,
+                            TestCluster.OUTPUT_URI,
+                            CACHE_OPTIONS);
+            cluster.awaitStageStart(0);
+            cluster.revokeLeader(TestCluster.listWorkerNames());
+            cluster.startWorkers();
+            cluster.releaseStage(0);
+            assertThat(
+                            cluster.awaitState(thirdId, JobStates.COMPLETED)
+                                    .getBranchCounts()
+                                    .getCachedCount())
+                    .isEqualTo(2);
+            assertThat(downloadFiles(cluster, TestCluster.OUTPUT_URI))
+                    .isEqualTo(runLocally(arguments));
+
+            arguments.put("samples", "s1,s4");
+            assertThat(runWithCache(cluster, arguments, "4").getBranchCounts().getCachedCount())
+                    .isZero();
+            JobReport unchanged = runWithCache(cluster, arguments, "5");
+            assertThat(unchanged.getBranchCounts().getCachedCount()).isEqualTo(2);
+            assertThat(unchanged.getRecomputedSeconds()).isZero();
+
+            Files.writeString(input.resolve("reference.txt"), "another reference\n");
+            assertThat(listMisses(runWithCache(cluster, arguments, "6")))
+                    .isEqualTo(
+                            Map.of(
+                                    "its side files, or the input of a shared dataset, have changed",
+                                    List.of("s1", "s4")));
+
+            assertThat(cluster.client.listCaches().getCachesList())
+                    .extracting(CacheReport::getName)
+                    .containsExactly("nightly");
+            cluster.client.deleteCache("nightly");
+            assertThat(cluster.store.listObjects(TestCluster.STORE_URI + "/caches/")).isEmpty();
         }
     }
 
