@@ -38,3 +38,31 @@ other, so lineage, division, failover and the worker's data path need no second 
 | Define the template once, with a placeholder item | A Java function cannot run on a placeholder: globs, lane counts and captured values come from the item. |
 | Call `defineBranch` inside `scatter` | Which results are needed is known only when `define` returns, so all graphs would be kept until then, in every worker too. |
 | Several datasets by side effect, such as a list that `defineBranch` fills | It needs every branch's graph in every process. `Branches.gather` selects a dataset from what `defineBranch` returns. |
+
+## Protection, failures and the example
+
+- **Protection.** Other branches keep the slots busy during a rebuild, so a loss costs slot time and no wall time of its own. `BranchPolicy` therefore judges each
+  stage once, by expected lost slot time, and saves only gathered datasets: they are small, wait longest, and free every stage before them.
+- **Failures.** A command's failure counts against its branch unless its exit status or standard error shows a memory kill or a missing program. That is a heuristic.
+- **The example** calls variants per sample, and genotypes the gVCFs in the cohort. On one chromosome this gave the same 67 sites as joint calling, with one other genotype.
+
+## The result cache
+
+| Part | Design |
+| --- | --- |
+| Catalog | Only the store: `caches/<name>/entries/<branch><key>-<version>-<bytes>`, `data/`, `dependencies/`, and one object per job in `uses/` with its keys. One listing serves the lookup, the reasons for misses and the collector. |
+| Key | `CacheKey` has one digest per cause, so a miss names its cause by a comparison with the newest entry of the same branch name. |
+| Shared datasets | The key has their input files. The entry has the digests of their partitions, which the scheduler compares once this job has computed them. That covers their code and their commands' dependencies. |
+| Hits | The lookup is part of the submission record. The verdict follows from it, `dependency_changes` and the shared stages' completions, so it needs no record. A hit's stages are adopted as those of a resumed job are. |
+| Saving | Gathered and nondeterministic stages are checkpointed, and the leader copies those objects and the output files within the store. Gathering, the commit and a failure wait for that, because each lets the sources be deleted. |
+| Damage | An object is verified when read, and rebuilt from lineage. The entry is discarded at the job's end, and the next job saves it again. |
+
+Rejected: entries in the replicated state, which every snapshot would carry, and entries that point into their job's checkpoints, which would keep whole jobs alive.
+
+## Open
+
+- A hit creates all stages of its branch, at about 4 KB each, and its entry counts toward the plan's 64 MiB. So 100,000 cached branches do not fit; further entries count as misses.
+  A hit should create only its stored stages, and the submission should refer to a lookup in the store.
+- No hit is computed again as a spot check. Retained jobs and caches have separate catalogs. Dependency records are deleted only with their cache.
+- A worker reports all files that a function has read in its JVM, also for other branches. That can only cause misses.
+- The simulator and the promise checker know neither branches nor caches. `LocalRunner` excludes no branch.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.cli.option.WaitOptions;
+import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CacheMiss;
@@ -193,6 +194,8 @@ class BranchesIT {
                         createArguments(List.of("s1", "s22", "s333", "s4", "gated", "crashing")));
         Path input = Path.of(arguments.get("input"));
         try (TestCluster cluster = new TestCluster(directory, "cache")) {
+            String cachesUri =
+                    new StoreLayout(cluster.client.getClusterStatus().getStoreUri()).getCachesUri();
             // The job fails only once the other branches have completed.
             Path crashSignal = directory.resolve("crash");
             arguments.put("crash", "until [ -e " + crashSignal + " ]; do sleep 0.1; done; exit 1");
@@ -223,7 +226,7 @@ class BranchesIT {
                             Map.of(
                                     "the cache has no branch of this name",
                                     List.of("s4"),
-                                    "its input files have changed",
+                                    "its input or side files have changed",
                                     List.of("s22")));
             assertThat(second.getBranchCounts().getCachedCount()).isEqualTo(2);
             assertThat(second.getCountersMap())
@@ -235,8 +238,7 @@ class BranchesIT {
                                             .sum());
 
             // A new leader takes the same entries, and rebuilds the damaged partitions and files.
-            for (ObjectInfo object :
-                    cluster.store.listObjects(TestCluster.STORE_URI + "/caches/nightly/data/")) {
+            for (ObjectInfo object : cluster.store.listObjects(cachesUri + "nightly/data/")) {
                 cluster.store.putBytes(object.uri(), new byte[(int) object.length()]);
             }
             arguments.put("samples", "s1,gated,s4");
@@ -268,16 +270,13 @@ class BranchesIT {
 
             Files.writeString(input.resolve("reference.txt"), "another reference\n");
             assertThat(listMisses(runWithCache(cluster, arguments, "6")))
-                    .isEqualTo(
-                            Map.of(
-                                    "its side files, or the input of a shared dataset, have changed",
-                                    List.of("s1", "s4")));
+                    .isEqualTo(Map.of("its input or side files have changed", List.of("s1", "s4")));
 
             assertThat(cluster.client.listCaches().getCachesList())
                     .extracting(CacheReport::getName)
                     .containsExactly("nightly");
             cluster.client.deleteCache("nightly");
-            assertThat(cluster.store.listObjects(TestCluster.STORE_URI + "/caches/")).isEmpty();
+            assertThat(cluster.store.listObjects(cachesUri)).isEmpty();
         }
     }
 

@@ -148,9 +148,9 @@ final class CacheKeys {
         if (key.getReleaseDigest() != storedKey.getReleaseDigest()) {
             difference = "the release of Spotline or of the JDK has changed";
         } else if (key.getInputDigest() != storedKey.getInputDigest()) {
-            difference = "its input files have changed";
+            difference = "its input or side files have changed";
         } else if (key.getSharedInputDigest() != storedKey.getSharedInputDigest()) {
-            difference = "its side files, or the input of a shared dataset, have changed";
+            difference = "shared side files, or the input of a shared dataset, have changed";
         } else if (!RetainedDataBuilder.haveEqualContents(
                 expected.getLocalFileDigestsList(), stored.getLocalFileDigestsList())) {
             difference = "the content of an input or side file has changed";

@@ -24,8 +24,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The objects of one cache; see docs/storage.md. An entry exists while its descriptor does, which
- * is written after its data and deleted before it.
+ * The objects of one cache; see journal/branches.md. An entry exists while its descriptor does,
+ * which is written after its data and deleted before it.
  *
  * @param uri ends in a slash
  */

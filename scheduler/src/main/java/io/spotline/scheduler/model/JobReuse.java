@@ -66,13 +66,17 @@ public final class JobReuse {
         computeMicros = 0;
         originalComputeMicros = 0;
         for (int index : stageIndexes) {
-            Stage plan = submission.getGraph().getStages(index);
-            StageCompleted completion = getStage(index).getResult().getCompletion();
-            computeMicros +=
-                    RetainedResults.sumSlotMicros(
-                            plan, completion.toBuilder().clearCoreCount().build());
-            originalComputeMicros += RetainedResults.sumSlotMicros(plan, completion);
+            addComputeMicros(
+                    submission.getGraph().getStages(index),
+                    getStage(index).getResult().getCompletion());
         }
+    }
+
+    private void addComputeMicros(Stage plan, StageCompleted completion) {
+        computeMicros +=
+                RetainedResults.sumSlotMicros(
+                        plan, completion.toBuilder().clearCoreCount().build());
+        originalComputeMicros += RetainedResults.sumSlotMicros(plan, completion);
     }
 
     public StageReuse getStage(int stageIndex) {
@@ -83,7 +87,7 @@ public final class JobReuse {
 
     /** Call after {@link #applyChanges}. */
     public void addCachedStage(StageRun stage, StageResult result) {
-        computeMicros += RetainedResults.sumSlotMicros(stage.plan, result.getCompletion());
+        addComputeMicros(stage.plan, result.getCompletion());
         cachedStagesByIndex.put(stage.index, StageReuse.newBuilder().setResult(result).build());
     }
 
