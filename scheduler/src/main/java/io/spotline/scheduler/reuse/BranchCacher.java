@@ -45,9 +45,10 @@ public final class BranchCacher {
      * records.
      */
     public void adoptBranches(JobRun job) {
-        for (Optional<List<Integer>> indexes;
-                (indexes = job.cache.decideNextScatter()).isPresent(); ) {
+        Optional<List<Integer>> indexes = job.cache.decideNextScatter();
+        while (indexes.isPresent()) {
             indexes.get().forEach(index -> adoptBranch(job.branches.startBranch(index)));
+            indexes = job.cache.decideNextScatter();
         }
     }
 
