@@ -56,7 +56,8 @@ class ChildProcessTest {
 
     @Test
     void reportsTheSignalThatEndsTheProgram() throws Exception {
-        assertThat(runProcess(PATH_ONLY, "sh", "-c", "kill -INT $$").exit.getSignal()).isEqualTo(2);
+        assertThat(runProcess(PATH_ONLY, "sh", "-c", "kill -TERM $$").exit.getSignal())
+                .isEqualTo(15);
     }
 
     @Test
