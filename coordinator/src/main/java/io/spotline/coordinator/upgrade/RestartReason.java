@@ -49,7 +49,10 @@ enum RestartReason {
     SIDE_FILES(
             4,
             "the partitions of side files hold only their digest",
-            job -> job.code().refersTo("io/spotline/api/Command", "withSideFiles|<init>"));
+            job ->
+                    job.submission().getGraph().getStagesList().stream()
+                            .flatMap(stage -> stage.getOperatorNamesList().stream())
+                            .anyMatch(name -> name.startsWith("side files")));
 
     /** The protocol version of the last release with the earlier records. */
     private final int lastProtocolVersion;
