@@ -84,3 +84,16 @@ bcftools and samtools (medians of 200 alternations).
 - A stop costs about 100 µs in this VM, so a command that makes thousands of lookups in a short life, such as a Python start, takes three times as long.
 - A file that is created with a fixed name and kept, such as that of `flock`, was absent for the first task, so its stage runs again.
 - A stage whose tasks all have different records makes the checking worker read one object per task.
+
+## Stale results that an independent tester (a model) found
+
+The rule "a file that is only written is no dependency" was wrong in two ways, and links were not compared.
+
+| Find | Fix | Cost |
+| --- | --- | --- |
+| A descriptor that is opened for appending shows the earlier size, as in Python's `f.tell() == 0` before a CSV header. | An open for writing without truncation makes the stage unproven. Recording the size would give the same result, since every run changes it. Tracing `lseek` and `fstat` would slow all programs. | A command with `>> /outside/log` or `touch` always runs again. |
+| A truncated file keeps its mode, owner and links: `echo > f; ./f` after `chmod -x`, or `f` replaced by a link to an input. | The record has the target's difference from a new file. An absent path and an ordinary earlier output are equal, so new workers still reuse. | None for ordinary files |
+| `test -ef` and `du` after a hard link became a copy | The link count of a file that is examined and not read | A hard-link backup reruns such a stage. Two links that are exchanged remain unseen. |
+
+Open: `cp -p`, `gzip -c FILE` and `tar` use the modification time of a file that they also read. Recording the time of every file that is read would end reuse on
+workers that install their tools at boot. Recording it only for files outside the system's and the environments' directories has not been tried.

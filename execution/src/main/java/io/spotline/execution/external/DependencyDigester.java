@@ -105,6 +105,8 @@ public final class DependencyDigester {
     private long digestPath(DependencyKind kind, Path path) throws IOException {
         return switch (kind) {
             case DEPENDENCY_KIND_ENTRY -> FileDigests.digestEntry(path);
+            case DEPENDENCY_KIND_WRITE_TARGET -> FileDigests.digestWriteTarget(path);
+            case DEPENDENCY_KIND_LINK_COUNT -> FileDigests.countLinks(path);
             case DEPENDENCY_KIND_TYPE -> FileStatus.readStatus(path).getType();
             case DEPENDENCY_KIND_PERMISSIONS -> FileDigests.digestPermissions(path);
             case DEPENDENCY_KIND_SIZE -> FileStatus.readStatus(path, NOFOLLOW_LINKS).size();

@@ -27,6 +27,7 @@ public record DependencyKey(DependencyKind kind, String name) implements Compara
             case DEPENDENCY_KIND_PROPERTY -> "the system property " + name;
             case DEPENDENCY_KIND_ENTRY ->
                     "the existence, type, mode, owner or link target of " + name;
+            case DEPENDENCY_KIND_WRITE_TARGET -> "the type, mode, owner or links of " + name;
             case DEPENDENCY_KIND_HASHED_PATH ->
                     "the existence of a file below " + HashedPaths.getDirectory(name);
             default ->

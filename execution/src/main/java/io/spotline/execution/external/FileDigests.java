@@ -54,6 +54,30 @@ final class FileDigests {
                 .getAsLong();
     }
 
+    /** Returns 0 if overwriting {@code path} succeeds, and gives what a new file would be. */
+    static long digestWriteTarget(Path path) throws IOException {
+        FileStatus status = FileStatus.readStatus(path, NOFOLLOW_LINKS);
+        if (!status.exists()) {
+            return Files.isWritable(path.resolveSibling(".")) ? 0 : 1;
+        }
+        long linkCount = countLinks(path);
+        return linkCount == 1
+                        && Files.isWritable(path)
+                        && InheritedEnvironment.isLikeNewFile(status)
+                ? 0
+                : createHash()
+                        .putLong(digestEntry(path))
+                        .putLong(digestPermissions(path))
+                        .putLong(linkCount)
+                        .getAsLong();
+    }
+
+    static long countLinks(Path path) throws IOException {
+        return FileStatus.readStatus(path, NOFOLLOW_LINKS).exists()
+                ? (int) Files.getAttribute(path, "unix:nlink", NOFOLLOW_LINKS)
+                : 0;
+    }
+
     static long digestPermissions(Path path) {
         return (Files.isReadable(path) ? 4 : 0)
                 | (Files.isWritable(path) ? 2 : 0)

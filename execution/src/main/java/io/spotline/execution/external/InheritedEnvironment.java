@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -54,5 +55,24 @@ final class InheritedEnvironment {
                         Files.readAllLines(Path.of("/proc/self/status")).stream()
                                 .filter(USER_FIELD.asMatchPredicate())
                                 .collect(Collectors.joining("\n")));
+    }
+
+    /**
+     * Returns whether {@code status} has the type, mode and owner of a file that a command creates.
+     */
+    static boolean isLikeNewFile(FileStatus status) throws IOException {
+        List<String> lines = Files.readAllLines(Path.of("/proc/self/status"));
+        int umask = Integer.parseInt(getLastValue(lines, "Umask:"), 8);
+        return status.isRegularFile()
+                && (status.mode() & 07777) == (0666 & ~umask)
+                && status.userId() == Integer.parseUnsignedInt(getLastValue(lines, "Uid:"));
+    }
+
+    private static String getLastValue(List<String> lines, String name) throws IOException {
+        return lines.stream()
+                .filter(line -> line.startsWith(name))
+                .map(line -> line.substring(line.lastIndexOf('\t') + 1))
+                .findFirst()
+                .orElseThrow(() -> new IOException("/proc/self/status has no line " + name));
     }
 }

@@ -3,11 +3,13 @@ package io.spotline.execution.trace;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_BYTECODE;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_CONTENT;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_ENTRY;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_LINK_COUNT;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_LISTING;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_MODIFICATION_TIME;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_PERMISSIONS;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_SIZE;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_VARIABLE;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_WRITE_TARGET;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.spotline.execution.external.Dependencies;
@@ -205,23 +207,42 @@ final class AccessRecorder {
         }
     }
 
-    /** A file that is only written is no dependency, unless the write needs it or fails. */
-    @Nullable Completion recordWrite(int pid, Path path, boolean creates, boolean replaces)
+    /**
+     * The content of a file that is truncated is no dependency. Without truncation, the descriptor
+     * shows the earlier size to calls that are not traced, and each run changes that size.
+     */
+    @Nullable Completion recordWrite(int pid, Path path, boolean creates, boolean truncates)
             throws IOException {
         Path file = resolveExternalPath(pid, path, /* followsLink= */ true);
         if (file == null) {
             return null;
         }
+        recordDigest(DEPENDENCY_KIND_WRITE_TARGET, file);
         if (!creates) {
             recordEntry(file);
         }
         return hasSucceeded -> {
             if (!hasSucceeded) {
                 recordFailedWrite(file);
-            } else if (replaces && Files.isRegularFile(file)) {
+            } else if (truncates && Files.isRegularFile(file)) {
                 scope.addOwnPath(file);
             } else {
+                markUnproven("its command has appended to or written into " + file);
+            }
+        };
+    }
+
+    /** For a change of a file's size, mode, owner, times or attributes by its path. */
+    @Nullable Completion recordModification(int pid, Path path) throws IOException {
+        Path file = recordLookup(pid, path, /* followsLink= */ true);
+        if (file == null) {
+            return null;
+        }
+        return hasSucceeded -> {
+            if (hasSucceeded) {
                 modifiedFiles.add(file);
+            } else {
+                recordFailedWrite(file);
             }
         };
     }
@@ -399,6 +420,7 @@ final class AccessRecorder {
                                 file,
                                 status,
                                 DEPENDENCY_KIND_SIZE,
+                                DEPENDENCY_KIND_LINK_COUNT,
                                 DEPENDENCY_KIND_MODIFICATION_TIME);
                     }
                 });

@@ -121,7 +121,7 @@ final class SyscallDecoder {
                 return recorder.recordCreation(pid, path, /* isPrivate= */ false);
             }
             case MODIFY -> {
-                return recorder.recordWrite(pid, path, /* creates= */ false, /* replaces= */ false);
+                return recorder.recordModification(pid, path);
             }
             case LINK -> {
                 recorder.recordRead(pid, path);

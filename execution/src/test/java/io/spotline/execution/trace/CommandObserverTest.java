@@ -149,6 +149,26 @@ class CommandObserverTest {
         checkChangeIsNoticed("python3 ~/config/__pycache__/m.*.pyc", compilation);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiterString = " -> ",
+            value = {
+                "echo 2 >~/bin/tool; ~/bin/tool -> chmod -x bin/tool",
+                "echo 1 >~/logs/a; stat -c %a ~/logs/a -> chmod 600 logs/a",
+                "echo 1 >~/logs/a -> chmod 444 logs/a",
+                "echo 1 >~/logs/a; cat ~/logs/a -> ln -sf /dev/null logs/a",
+                "echo 2 >~/logs/a; cat ~/data/current -> ln -f data/panel_1.txt logs/a",
+                "test ~/data/panel_1.txt -ef ~/data/panel_2.txt -> ln data/panel_2.txt logs/a"
+            })
+    void noticesAChangeOfAFileThatIsNotRead(String script, String change) throws Exception {
+        Trace trace = scripts.traceScript(script);
+        assertThat(scripts.findDifference(trace)).isEmpty();
+
+        scripts.changeFiles(change);
+
+        assertThat(scripts.findDifference(trace)).contains("has changed");
+    }
+
     @Test
     void noticesAWriteThroughASharedMapping() throws Exception {
         try (FileChannel file =
@@ -180,7 +200,7 @@ class CommandObserverTest {
     @ValueSource(
             strings = {
                 "echo $USER on $HOSTNAME >&2; sort ~/data/current # ~/data/panel_2.txt",
-                "echo start >>~/logs/progress.txt; mkdir -p ~/logs; date >~/logs/$$",
+                "echo start >~/logs/progress.txt; mkdir -p ~/logs; date >~/logs/$$",
                 "date >~/logs/temporary; cat ~/logs/temporary",
                 "F=$(mktemp); echo 1 >>$F; cat $F; rm $F",
                 "D=$(mktemp -d); cat ~/data/current >$D/copy; mkfifo $D/fifo; ls -l $D; rm -r $D",
@@ -227,10 +247,11 @@ class CommandObserverTest {
             quoteCharacter = '`',
             value = {
                 "cat ~/data/current; echo 2 >~/data/current -> changed while it was in use",
-                "echo 1 >>~/logs/count; wc -l ~/logs/count -> after modifying it",
+                "echo 1 >>~/logs/count -> appended to",
+                "chmod 644 ~/data/current; wc -l ~/data/current -> after modifying it",
                 "mv ~/data/panel_2.txt . -> moved or deleted",
                 "perl -e 'rename \"$ENV{ROOT}/data\", \"d\"; rename \"d\", \"$ENV{ROOT}/data\"' -> moved or deleted",
-                "ls ~/logs; touch ~/logs/new -> the listing of",
+                "ls ~/logs; : >~/logs/new -> the listing of",
                 "cat </dev/tcp/127.0.0.1/0 -> the network",
                 "python3 -c 'import socket; socket.socket(type=socket.SOCK_DGRAM)' -> datagram",
                 "exec 3<>~/fifo -> FIFO",
