@@ -1,6 +1,7 @@
 package io.spotline.testbed.load;
 
 import io.spotline.protocol.CoordinatorAddress;
+import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.LogChunk;
@@ -64,7 +65,8 @@ public final class LoadGenerator implements AutoCloseable {
                 taskCount <= MIN_RANGE_TASK_COUNT
                         ? taskCount
                         : RANGE_COUNT_FACTOR * taskCount * taskCount;
-        StageGraph.Builder graph = StageGraph.newBuilder();
+        StageGraph.Builder graph =
+                StageGraph.newBuilder().setPlanVersion(Releases.PROTOCOL_VERSION);
         for (int index = 0; index <= stageCount; index++) {
             Stage.Builder stage = graph.addStagesBuilder().setName("load-" + index);
             if (index == 0) {
