@@ -61,8 +61,42 @@ gain only 1.5 times. So slots that would be idle scan ahead, as rapidgzip does, 
 
 | Option | Why not |
 | --- | --- |
-| Lease every range at once | Triples the scan's CPU time where other files could have filled the slots. |
+| Lease every range at once | Doubles the scan's CPU time where other files could have filled the slots. |
 | Poll the store for the previous result | Thousands of waiting tasks would make 50 requests a second each. |
 | Guess for pairs too | The mate's range is known only from the exact count. |
 
 The first version read 1.24 times the file: the search for a block closed a request for the whole range after 512 KiB. With a bounded request it is 1.02.
+
+Two passes for the windows were the largest cost. After a few hundred KiB, a window of FASTQ has few distinct copies left, so each gets an unused byte value and one pass
+continues: 118 to 146 ms per range, against 103 to 126 ms for one plain pass. Tried without a gain above the noise: half as many leases again for scans
+that wait (12.9 to 15.2 s against 11.8 and 14.8 s), copying matches 32 bytes at a time, and one load less per match.
+
+## Results
+
+One gzip member of 5.05 GB with 63.9 million generated reads (250 MB of them, repeated) in the loopback store, on 24 slots of one shared machine with 32 vCPUs.
+Each run had new JVMs, and all of Spotline's runs on one file gave the same sum.
+
+| Cheap `map` (measured, alternating) | Wall seconds | Load average |
+| --- | --- | --- |
+| 0.4.0 | 44.8, 51.7, 53.5; 56.5, 57.0, 55.4 | 12 to 15; 43 to 152 |
+| Two passes for the windows | 16.6, 15.8, 15.6; 18.1, 21.4, 26.5 | 15 to 20; 27 to 162 |
+| One pass | 15.8, 18.8, 29.2 | 32 to 182 |
+| Spark 4.3, `local[24]`, summing line lengths from a local file, beside the first series | 101.6, 108.0, 104.4 | 12 to 20 |
+
+The second series had the same data from another seed. Its third round had fewer free cores than slots, which hardly slows a reader with one thread. The store delivered 1.01 to 1.03 times the file.
+
+| `map` that sleeps 60 microseconds per read (one run each, two passes) | Wall seconds | ÷ ideal (164.2 s) | Store bytes ÷ file |
+| --- | --- | --- | --- |
+| No faults (measured) | 175.3 | 1.07 | 1.01 |
+| `crash`, seed 7301, S = 55 (time-scaled): 15 workers lost, 2 leaders killed and restarted with their disks | 219.9 | 1.34 | 1.99 |
+
+Eleven runs on 0.5 GB files, five of them of a pair, with random kills, pauses, leader changes and deleted access points, all gave the right sum.
+
+## Open
+
+- Scans hold no slot, so a report shows them as fetching, and its compute time omits them.
+- A split file is inflated twice, by a slower inflater than ISA-L. That costs about 2 ns per byte more, also where other files would have filled the slots.
+- A pair is scanned in order, at about 500 MB/s for both files, and a cheap job gains no more than that.
+- Each split repeats its URI, so the plan's limit allows roughly 300,000 splits. A thousand files of 7.5 GB have 170,000.
+- A resumed job has no access points. Each rebuild of a reused source stage scans from the last one that another rebuild has saved.
+- One zstd frame, or a format that has no scanner and is not splittable, is still parsed from its start by every attempt of its task.

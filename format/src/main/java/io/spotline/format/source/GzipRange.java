@@ -23,7 +23,7 @@ record GzipRange(InputSplit split, TrackingOpener opener, Runnable progressListe
     /** Returns about {@code byteCount} bytes of the content after {@code start}. */
     byte[] inflatePrefix(DecoderState start, int byteCount) throws IOException {
         try (DecodedContent content =
-                new DecodedContent(openDecoder(start), start.getContentOffset(), byteCount)) {
+                new DecodedContent(openDecoder(start, 0), start.getContentOffset(), byteCount)) {
             return content.readNBytes(byteCount);
         } catch (MalformedRecordException _) {
             return new byte[0];
@@ -35,7 +35,7 @@ record GzipRange(InputSplit split, TrackingOpener opener, Runnable progressListe
     }
 
     Optional<DecoderState> inflateTo(DecoderState start, long stopOffset) throws IOException {
-        try (GzipDecoder decoder = openDecoder(start)) {
+        try (GzipDecoder decoder = openDecoder(start, stopOffset)) {
             while (!decoder.hasReached(stopOffset)) {
                 progressListener.run();
                 if (!decoder.decodeChunk(stopOffset)) {
@@ -48,8 +48,12 @@ record GzipRange(InputSplit split, TrackingOpener opener, Runnable progressListe
         }
     }
 
-    private GzipDecoder openDecoder(DecoderState state) throws IOException {
+    private GzipDecoder openDecoder(DecoderState state, long expectedEndOffset) throws IOException {
         return new GzipDecoder(
-                new StoredInput(split, opener, state.getBitOffset() / Byte.SIZE), state);
+                new StoredInput(
+                        InputSplits.limitRequest(split, expectedEndOffset),
+                        opener,
+                        state.getBitOffset() / Byte.SIZE),
+                state);
     }
 }

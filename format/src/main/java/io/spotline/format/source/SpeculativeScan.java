@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Scans a split of a gzip file at the same time as the splits before it, which triples its work.
+ * Scans a split of a gzip file at the same time as the splits before it, which doubles its work.
  * The result is that of {@link AccessPointChain#scanRange}: a scan from a guessed access point is
  * used only if the true one equals it, apart from the sums. See journal/gzip-splits.md.
  */

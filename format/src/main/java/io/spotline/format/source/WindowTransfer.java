@@ -9,14 +9,18 @@ import io.spotline.protocol.message.GzipMemberState;
 import io.spotline.protocol.message.InputSplit;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * A guess of how the decoder's state at the end of a range follows from an unknown state near its
  * start. The range is inflated from two artificial windows, which differ in every byte. A byte that
  * is equal in both results is a literal, and any other pair identifies the byte that it copies.
+ * Once the window has few distinct pairs, one pass suffices, with an unused byte as the code of
+ * each.
  *
  * @param join the state at the stop {@code joinOffset}, which is in the range's first block
  */
@@ -25,6 +29,7 @@ record WindowTransfer(
     private static final int SEARCH_BYTES = 512 << 10;
     // A false block almost always fails within this many bytes.
     private static final int TRIAL_BYTES = 16 << 10;
+    private static final int MAX_BYTE = 0xFF;
     private static final ByteString FIRST_WINDOW = createWindow(index -> index);
     private static final ByteString SECOND_WINDOW =
             createWindow(index -> index + 1 + (index >>> 8));
@@ -48,14 +53,99 @@ record WindowTransfer(
         if (join.isEmpty()) {
             return Optional.empty();
         }
-        Optional<DecoderState> first = range.inflateToEnd(replaceWindow(join.get(), FIRST_WINDOW));
-        Optional<DecoderState> second =
-                range.inflateToEnd(replaceWindow(join.get(), SECOND_WINDOW));
-        return first.isPresent() && second.isPresent() && first.get().hasMember()
-                ? Optional.of(
-                        new WindowTransfer(
-                                joinOffset, join.get(), first.get(), getWindow(second.get())))
-                : Optional.empty();
+        DecoderState first = replaceWindow(join.get(), FIRST_WINDOW);
+        DecoderState second = replaceWindow(join.get(), SECOND_WINDOW);
+        long endOffset = range.split().getEndOffset();
+        for (long byteCount = SEARCH_BYTES / 2; ; byteCount *= 2) {
+            long stopOffset = Math.min(endOffset, joinOffset + byteCount);
+            Optional<DecoderState> nextFirst = range.inflateTo(first, stopOffset);
+            Optional<DecoderState> nextSecond = range.inflateTo(second, stopOffset);
+            if (nextFirst.isEmpty() || nextSecond.isEmpty()) {
+                return Optional.empty();
+            }
+            first = nextFirst.get();
+            second = nextSecond.get();
+            WindowTransfer part =
+                    new WindowTransfer(joinOffset, join.get(), first, getWindow(second));
+            if (stopOffset == endOffset) {
+                return Optional.of(part).filter(WindowTransfer::endsInMember);
+            }
+            int[] copies =
+                    part.streamPairs()
+                            .filter(pair -> !isLiteral(pair))
+                            .sorted()
+                            .distinct()
+                            .toArray();
+            if (copies.length <= part.countUnusedBytes()) {
+                return part.continueInOnePass(copies, range).filter(WindowTransfer::endsInMember);
+            }
+        }
+    }
+
+    private boolean endsInMember() {
+        return firstEnd.hasMember();
+    }
+
+    /** Returns the bytes at {@code index} of both windows, the first one's in the low bits. */
+    private int getPair(int index) {
+        return Byte.toUnsignedInt(getWindow(firstEnd).byteAt(index))
+                | (Byte.toUnsignedInt(secondWindow.byteAt(index)) << 8);
+    }
+
+    private IntStream streamPairs() {
+        return IntStream.range(0, secondWindow.size()).map(this::getPair);
+    }
+
+    private static boolean isLiteral(int pair) {
+        return (pair >>> 8) == (pair & MAX_BYTE);
+    }
+
+    /**
+     * Counts the values above ASCII and above the window's literals. UTF-8 rarely has the highest.
+     */
+    private int countUnusedBytes() {
+        return MAX_BYTE
+                - streamPairs()
+                        .filter(WindowTransfer::isLiteral)
+                        .map(pair -> pair & MAX_BYTE)
+                        .reduce(Byte.MAX_VALUE, Math::max);
+    }
+
+    /** The guess is wrong if the last window has a literal that is the code of a pair. */
+    private Optional<WindowTransfer> continueInOnePass(int[] pairs, GzipRange range)
+            throws IOException {
+        if (!firstEnd.getMember().getDefersTrailer()) {
+            return range.inflateToEnd(firstEnd)
+                    .map(end -> new WindowTransfer(joinOffset, join, end, getWindow(end)));
+        }
+        ByteString codes =
+                createWindow(
+                        index -> {
+                            int pair = getPair(index);
+                            return isLiteral(pair)
+                                    ? pair
+                                    : MAX_BYTE - Arrays.binarySearch(pairs, pair);
+                        });
+        return range.inflateToEnd(replaceWindow(firstEnd, codes))
+                .map(end -> decodePairs(end, pairs));
+    }
+
+    private WindowTransfer decodePairs(DecoderState end, int[] pairs) {
+        ByteString codes = getWindow(end);
+        if (!end.getMember().getDefersTrailer()) {
+            return new WindowTransfer(joinOffset, join, end, codes);
+        }
+        IntUnaryOperator decodePair =
+                index -> {
+                    int code = Byte.toUnsignedInt(codes.byteAt(index));
+                    int pairIndex = MAX_BYTE - code;
+                    return pairIndex < pairs.length ? pairs[pairIndex] : code * 0x0101;
+                };
+        return new WindowTransfer(
+                joinOffset,
+                join,
+                replaceWindow(end, createWindow(decodePair)),
+                createWindow(index -> decodePair.applyAsInt(index) >>> 8));
     }
 
     private static Optional<DecoderState> findBlock(GzipRange range) throws IOException {

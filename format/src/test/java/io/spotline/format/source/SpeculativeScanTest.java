@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -90,15 +91,19 @@ class SpeculativeScanTest {
         assertThat(compareScans(file, new FastqFormat())).isEqualTo(file.length / RANGE_BYTES - 2);
     }
 
-    @Test
-    void transfersTheWindowWithoutInflatingTheRangeAgain() throws IOException {
-        SequentialFiles file = new SequentialFiles(random, compressReads());
+    /** With a larger range, the transfer continues in one pass. */
+    @ParameterizedTest
+    @CsvSource({"4, machine", "18, machine", "18, m\u00e4chine\u2014"})
+    void transfersTheWindowWithoutInflatingTheRangeAgain(int endIndex, String titlePrefix)
+            throws IOException {
+        SequentialFiles file =
+                new SequentialFiles(random, compressReads(2 * READ_COUNT, titlePrefix));
         InputSplit split = file.planTasks(RANGE_BYTES).getFirst().getFirst();
         GzipRange range =
                 new GzipRange(
                         split.toBuilder()
                                 .setStartOffset(RANGE_BYTES)
-                                .setEndOffset(4 * RANGE_BYTES)
+                                .setEndOffset((long) endIndex * RANGE_BYTES)
                                 .build(),
                         new TrackingOpener(file::openSource),
                         () -> {});
@@ -155,9 +160,19 @@ class SpeculativeScanTest {
     }
 
     private byte[] compressReads() throws IOException {
+        return compressReads(READ_COUNT, "machine");
+    }
+
+    private byte[] compressReads(int readCount, String titlePrefix) throws IOException {
         StringBuilder text = new StringBuilder();
-        for (int index = 0; index < READ_COUNT; index++) {
-            text.append("@machine:1:" + index + "\n" + TestReads.generateText(random, "ACGT", 150));
+        for (int index = 0; index < readCount; index++) {
+            text.append(
+                    "@"
+                            + titlePrefix
+                            + ":1:"
+                            + index
+                            + "\n"
+                            + TestReads.generateText(random, "ACGT", 150));
             text.append("\n+\n" + TestReads.generateText(random, "@@+FFFFF", 150) + "\n");
         }
         return TestCompression.compressGzip(text.toString().getBytes(UTF_8));

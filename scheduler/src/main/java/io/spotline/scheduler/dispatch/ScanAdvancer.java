@@ -16,7 +16,7 @@ import java.util.List;
 
 /**
  * Leases the next splits of a gzip file to slots that would be idle, before their access points
- * exist, and passes on what each scan finds. Such a scan costs three times as much as another.
+ * exist, and passes on what each scan finds. Such a scan costs twice as much as another.
  */
 public final class ScanAdvancer {
     /** On fewer slots, the extra work takes longer than waiting does. */
