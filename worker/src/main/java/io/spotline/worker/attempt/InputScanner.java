@@ -201,13 +201,14 @@ final class InputScanner implements AttemptDivider.Host {
             Cancellation cancellation, Scan<T> scan, Consumer<Outcome<T>> listener) {
         List<InputFetch> retained = fetches.stream().map(InputFetch::retainFetch).toList();
         job.addAttempt();
+        SourceInput scanSource = new SourceInput(source);
         AttemptEnvironment environment =
                 new AttemptEnvironment(
                         services,
                         job,
                         retained,
                         new AttemptSideFiles(services, job, spec),
-                        new SourceInput(source),
+                        scanSource,
                         partitions.allocateFile(PartitionId.fromKey(spec.getKey())),
                         cancellation,
                         null,
@@ -224,6 +225,7 @@ final class InputScanner implements AttemptDivider.Host {
                             job.postResult(
                                     () -> {
                                         retained.forEach(InputFetch::releaseFetch);
+                                        scanSource.releaseContent();
                                         listener.accept(
                                                 job.getAbortCount() == initialAbortCount
                                                         ? outcome

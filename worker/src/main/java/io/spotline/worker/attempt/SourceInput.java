@@ -57,6 +57,7 @@ final class SourceInput {
     private final Queue<Prefetch> pendingPrefetches = new ConcurrentLinkedQueue<>();
     private final Queue<SourceStream> streams = new ConcurrentLinkedQueue<>();
     private volatile @Nullable IOException failure;
+    private boolean isReleased;
 
     // Guarded by this.
     private long waitNanos;
@@ -93,7 +94,10 @@ final class SourceInput {
         checkpointUri = original.checkpointUri;
         accessPoints = original.accessPoints;
         parsedFileUris = original.parsedFileUris;
-        spool = original.spool;
+        spool = original.isReleased ? null : original.spool;
+        if (spool != null) {
+            spool.retainBlocks();
+        }
         relay = original.relay;
     }
 
@@ -240,9 +244,10 @@ final class SourceInput {
     void releaseContent() {
         prefetches.forEach(prefetch -> memory.freeMemory(prefetch.content()));
         prefetches.clear();
-        if (spool != null) {
-            spool.close();
+        if (spool != null && !isReleased) {
+            spool.releaseBlocks();
         }
+        isReleased = true;
     }
 
     /** Serves the prefetched prefix, and opens the object only if the task reads beyond it. */

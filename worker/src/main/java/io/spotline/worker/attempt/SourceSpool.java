@@ -6,7 +6,6 @@ import io.spotline.format.partition.Compression;
 import io.spotline.format.partition.PartitionWriter;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PartitionInfo;
-import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * them once for its scan, its parser, its count and the attempts that it is divided among.
  * Thread-safe.
  */
-final class SourceSpool implements Closeable {
+final class SourceSpool {
     private static final int BLOCK_BYTES = 64 << 10;
 
     // The index of the URI, the index of the block, and its length.
@@ -44,7 +43,7 @@ final class SourceSpool implements Closeable {
     // Unlike a channel, it stays open if one of its users is interrupted.
     private @Nullable RandomAccessFile file;
     private volatile long byteCount;
-    private boolean isClosed;
+    private int referenceCount = 1;
 
     /** Keeps up to twice the size of {@code splits}, because a mate's range is an estimate. */
     SourceSpool(Path path, List<InputSplit> splits) {
@@ -86,7 +85,7 @@ final class SourceSpool implements Closeable {
     }
 
     private synchronized void writeBlock(BlockId id, byte[] block) throws IOException {
-        if (isClosed || byteCount >= maxBytes) {
+        if (referenceCount == 0 || byteCount >= maxBytes) {
             return;
         }
         if (file == null) {
@@ -149,10 +148,16 @@ final class SourceSpool implements Closeable {
         }
     }
 
-    /** Frees the disk space. Streams continue from the store. */
-    @Override
-    public synchronized void close() {
-        isClosed = true;
+    /** Keeps the blocks for a pass that can outlast the attempt. */
+    synchronized void retainBlocks() {
+        referenceCount++;
+    }
+
+    /** The last reference frees the disk space. Streams then continue from the store. */
+    synchronized void releaseBlocks() {
+        if (--referenceCount > 0) {
+            return;
+        }
         byteCount = 0;
         extentsById.clear();
         try {
