@@ -95,5 +95,6 @@ The rule "a file that is only written is no dependency" was wrong in two ways, a
 | A truncated file keeps its mode, owner and links: `echo > f; ./f` after `chmod -x`, or `f` replaced by a link to an input. | The record has the target's difference from a new file. An absent path and an ordinary earlier output are equal, so new workers still reuse. | None for ordinary files |
 | `test -ef` and `du` after a hard link became a copy | The link count of a file that is examined and not read | A hard-link backup reruns such a stage. Two links that are exchanged remain unseen. |
 
-Open: `cp -p`, `gzip -c FILE` and `tar` use the modification time of a file that they also read. Recording the time of every file that is read would end reuse on
+Open: `cp -p`, `gzip -c FILE`, `tar` and Python's `open(max(files, key=getmtime))` use the modification time of a file that they also read. Their system calls equal those of
+programs that ignore that field of the same result, so no tracer separates them. Recording the time of every file that is read would end reuse on
 workers that install their tools at boot. Recording it only for files outside the system's and the environments' directories has not been tried.
