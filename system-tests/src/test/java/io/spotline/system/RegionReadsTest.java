@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares reads through an index with scans of the whole file. */
 class RegionReadsTest extends GenomicFilesFixture {
@@ -143,6 +144,26 @@ class RegionReadsTest extends GenomicFilesFixture {
             assertThatThrownBy(() -> readRegions(name, WHOLE_FILE), change)
                     .hasMessageContainingAll("does not match the file", "index it again");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An edit that keeps every offset is visible only in the edited block",
+            withExceptions = AssertionError.class)
+    void rejectsIndexAfterAnEditThatKeepsEveryBlockSize() throws Exception {
+        runScript(
+                """
+                writeFile() {
+                    { samtools view -H --no-PG sorted.bam
+                      printf 'long\\t0\\tchr2\\t1\\t0\\t1M%dN1M\\t*\\t0\\t0\\tAA\\t*\\n' $1
+                      samtools view sorted.bam chr2; } | samtools view --no-PG -u -o a.bam
+                }
+                writeFile 1; samtools index a.bam; writeFile 400000
+                printf 'chr2\\t300000\\t300100\\n' >regions.bed
+                """);
+
+        assertThatThrownBy(() -> readRegions("a.bam", WHOLE_FILE))
+                .hasMessageContaining("does not match the file");
     }
 
     @ParameterizedTest
