@@ -34,11 +34,10 @@ From version 3.0 a container header has a CRC-32, so a task searches its range f
 
 ## Comparison with samtools 1.16
 
-The test files of hts-specs and htslib, read and written: 314 cases with about 159,000 records, of which 306 are identical.
+The test files of hts-specs and htslib, read and written: 314 cases with about 159,000 records, of which 310 are identical.
 
 | Cases | Difference |
 | ---: | --- |
-| 4 | samtools warns of a contig length. The records were compared for two of them, and are equal. |
 | 2 | Refused on purpose: no end-of-file container; writing with a header whose contig length is not the reference's. |
 | 1 | `MD` of a deletion of length zero |
 | 1 | `U` is written as `T`, and by samtools as `N`. |
@@ -53,8 +52,16 @@ Measured with `benchmarks/formats/time-writers`, in CPU-seconds, three alternati
 | Scan of 42 MB of CRAM | 7.1–7.5 | 2.1–2.3 |
 | Small inputs | 0.1–0.8 | 0.01–0.14 |
 
+At a load of 30 to 130, a repetition gave 21.4–22.5 against 8.8–9.1 for writing, and 7.7–7.9 against 2.4–2.5 for the scan.
+Two later changes were timed with `LocalRunner`, after a warm-up, and are not in these figures:
+
+| Change | Before | After | Outcome |
+| --- | ---: | ---: | --- |
+| The search for a container reads a `ByteBuffer` instead of a synchronized stream | 6.5–7.4 | 5.2–6.3 | Kept |
+| One trial of the codecs per series instead of htsjdk's three; one run each | 17.2–18.3 | 15.9–19.2 | Rejected: within the noise |
+
 ## Open
 
-- Nothing is optimized yet.
+- htsjdk's rANS codec takes 32% of writing and about 20% of reading. No faster one was tried.
 - An unsorted file reads the reference at random, which is slow unless it fits in the heap.
 - `CramOutput` reads the whole reference once per assembling worker, for the header's `M5`.

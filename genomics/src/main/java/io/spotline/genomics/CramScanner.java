@@ -2,7 +2,6 @@ package io.spotline.genomics;
 
 import htsjdk.samtools.cram.common.CRAMVersion;
 import htsjdk.samtools.cram.io.ITF8;
-import htsjdk.samtools.cram.io.LTF8;
 import htsjdk.samtools.cram.structure.ContainerHeader;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.SplitInputStream;
@@ -133,8 +132,7 @@ final class CramScanner {
         if (blockBytes <= 0 || blockBytes > MAX_CONTAINER_BYTES) {
             return -1;
         }
-        ByteArrayInputStream numbers =
-                new ByteArrayInputStream(bytes, start + Integer.BYTES, end - start - Integer.BYTES);
+        ByteBuffer numbers = fields.limit(end).position(start + Integer.BYTES);
         try {
             if (ITF8.readUnsignedITF8(numbers) < -2) {
                 return -1;
@@ -142,8 +140,8 @@ final class CramScanner {
             for (int index = 0; index < 3; index++) {
                 ITF8.readUnsignedITF8(numbers); // The start, the span and the number of records.
             }
-            LTF8.readUnsignedLTF8(numbers); // The number of earlier records.
-            LTF8.readUnsignedLTF8(numbers); // The number of bases.
+            skipLongNumber(numbers); // The number of earlier records.
+            skipLongNumber(numbers); // The number of bases.
             ITF8.readUnsignedITF8(numbers); // The number of blocks.
             for (int count = ITF8.readUnsignedITF8(numbers), previous = 0; count > 0; count--) {
                 int sliceOffset = ITF8.readUnsignedITF8(numbers);
@@ -155,7 +153,7 @@ final class CramScanner {
         } catch (RuntimeException _) {
             return -1;
         }
-        int length = end - start - numbers.available();
+        int length = numbers.position() - start;
         if (!hasChecksums(version)) {
             return length;
         }
@@ -172,6 +170,13 @@ final class CramScanner {
         return (int) checksum.getValue() == fields.getInt(start + length)
                 ? length + Integer.BYTES
                 : -1;
+    }
+
+    /** In LTF-8, each leading one bit of the first byte announces another byte. */
+    private static void skipLongNumber(ByteBuffer numbers) {
+        int byteCount =
+                Integer.numberOfLeadingZeros(~(numbers.get() << (Integer.SIZE - Byte.SIZE)));
+        numbers.position(numbers.position() + byteCount);
     }
 
     private byte[] peekBytes(int byteCount) throws IOException {
