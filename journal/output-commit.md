@@ -44,6 +44,22 @@ its quorum: if it still leads and the job has not ended, no other leader can hav
 replaced by another job), on a directory, the stand-in and MinIO. Pauses between the file system calls inside staging are covered
 only by a race of six leaders.
 
+## Verification on the workers
+
+The leader of 0.4.0 read the whole output before each commit, and again after a failover. That took 39 of the 389 s of the
+[weighted pipeline](weighted-nightly.md) on 100 machines, and more workers did not shorten it.
+
+A worker now reports a hash of the ETag, length and digest of what it has verified, summed over the files that a part lists. That is
+8 bytes per partition in the replicated metadata, so a new leader reads nothing either. The leader computes the same hash from one
+listing, and reads the files of a part only if it differs or is absent. The XXH3 comes from the same read of the local file as the
+CRC32C that S3 checks, so a confirmed checksum ties the stored bytes to the task's digest.
+
+Rejected: a receipt object per part, which doubles the requests; and S3's full-object checksums, which MinIO does not keep for copied parts.
+The cost is that damage which leaves the ETag and length unchanged, between the upload and the commit, is now published.
+
+The effect on the weighted pipeline has not been measured. Nothing ran on AWS.
+The leader still reads reused parts and an export's copies, and a job still reads an input twice if it is a named file or in a directory.
+
 ## Timeouts
 
 A blocking socket has no write timeout and ignores interrupts on platform threads, so an upload to a stopped store would block

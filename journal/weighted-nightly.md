@@ -69,7 +69,7 @@ On 400 workers, from the same profile with `--data-scale 4`, it gives 406 and 51
 Nothing was fitted to those two runs. With one shard, the 100 workers take 335 and 406 s: **about 30 s of the measured gap belong to the stand-in store.**
 
 At full size (`simulate_nights.sh weighted --sample 8`, seeds 1001 to 1006), `crash` takes 3.00 to 3.03 h with the output and the commit, for a bill of 0.287 to 0.290.
-The baseline has the same slow commit, which lowers that bill.
+The baseline has the same slow commit, which lowers that bill. That read has since been [removed](output-commit.md#verification-on-the-workers), from the simulator too.
 
 ## Open
 

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,44 @@ class CommitVerificationTest extends SingleMemberFixture {
         }
         assertThat(directory.resolve("output/rows/part-00000.txt")).hasContent("0");
         assertThat(directory.resolve("output/rows/part-00001.txt")).hasContent("1");
+    }
+
+    @Test
+    void readsNoVerifiedPartAlsoAfterALeaderChange() throws Exception {
+        AtomicInteger readCount = countPartReads();
+        String jobId = runJobUntilPublicationIsDenied();
+
+        group.stopMember(0);
+        group.store.lookupListener = _ -> {};
+        group.startAllMembers();
+
+        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        assertThat(readCount).hasValue(0);
+    }
+
+    @Test
+    void readsOnlyThePartThatItsWorkerHasNotVerified() throws Exception {
+        AtomicInteger readCount = countPartReads();
+        String jobId = group.submitJob("output");
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(1);
+            worker.completeTasks(1, part -> part.clearVersionDigest());
+
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
+        assertThat(readCount).hasValue(1);
+    }
+
+    private AtomicInteger countPartReads() {
+        AtomicInteger readCount = new AtomicInteger();
+        group.store.callListener =
+                _ -> {
+                    if (Stream.of(Thread.currentThread().getStackTrace())
+                            .anyMatch(frame -> frame.getMethodName().equals("hasContent"))) {
+                        readCount.incrementAndGet();
+                    }
+                };
+        return readCount;
     }
 
     @Test

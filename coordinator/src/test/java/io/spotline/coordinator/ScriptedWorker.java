@@ -23,12 +23,15 @@ import io.spotline.protocol.transport.ControlTimeouts;
 import io.spotline.protocol.transport.Transport;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
+import io.spotline.storage.object.LocalFiles;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.VersionDigests;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -112,6 +115,8 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
             JobStart job = jobsById.get(task.getKey().getJobId());
             Stage stage = job.getGraph().getStages(task.getKey().getStageIndex());
             byte[] content = (task.getKey().getPartitionIndex() + "\n").getBytes(UTF_8);
+            long digest = OutputCommit.Part.describeContent(0, content).digest();
+            long versionDigest = VersionDigests.NONE;
             if (!stage.getOutputName().isEmpty()) {
                 Path file =
                         StorageUris.getPath(
@@ -123,14 +128,19 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
                                         task.getKey().getPartitionIndex(),
                                         task.getAttemptId()));
                 Files.createDirectories(file.getParent());
-                Files.write(file, content);
+                LocalFiles.sealFile(Files.write(file, content));
+                versionDigest =
+                        VersionDigests.computeDigest(
+                                LocalFiles.findFile(file).orElseThrow(),
+                                HexFormat.of().toHexDigits(digest));
             }
             PartitionInfo.Builder part =
                     PartitionInfo.newBuilder()
                             .setKey(task.getKey())
                             .setStoredBytes(content.length)
                             .setSideOutput(SideOutput.getDefaultInstance())
-                            .setDigest(OutputCommit.Part.describeContent(0, content).digest())
+                            .setDigest(digest)
+                            .setVersionDigest(versionDigest)
                             .setObjectId(task.getAttemptId());
             resultEditor.accept(part);
             WorkerEvent.Builder event =

@@ -4,6 +4,7 @@ import io.spotline.storage.directory.CrossStoreCopier;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ObjectWriter;
+import io.spotline.storage.object.ValidatedUpload;
 import io.spotline.storage.object.WriteGuard;
 import java.io.IOException;
 import java.io.InputStream;
@@ -42,8 +43,8 @@ abstract class RoutingObjectStore implements ObjectStore {
     }
 
     @Override
-    public void putFile(String uri, Path file) throws IOException {
-        selectStore(uri).putFile(uri, file);
+    public Optional<ValidatedUpload> putFile(String uri, Path file) throws IOException {
+        return selectStore(uri).putFile(uri, file);
     }
 
     @Override
@@ -95,8 +96,8 @@ abstract class RoutingObjectStore implements ObjectStore {
             }
 
             @Override
-            public void completeObject() throws IOException {
-                writer.completeObject();
+            public Optional<ValidatedUpload> completeObject() throws IOException {
+                return writer.completeObject();
             }
 
             @Override

@@ -7,6 +7,7 @@ import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ObjectWriter;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreUnavailableException;
+import io.spotline.storage.object.ValidatedUpload;
 import io.spotline.storage.object.WriteGuard;
 import java.io.IOException;
 import java.io.InputStream;
@@ -131,8 +132,8 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public void putFile(String uri, Path file) throws IOException {
-        updateChecked(uri, () -> store.putFile(uri, file));
+    public Optional<ValidatedUpload> putFile(String uri, Path file) throws IOException {
+        return sendChecked(uri, () -> store.putFile(uri, file));
     }
 
     @Override

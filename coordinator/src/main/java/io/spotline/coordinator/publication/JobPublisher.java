@@ -27,6 +27,7 @@ import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreAccessDeniedException;
 import io.spotline.storage.object.StoreUnavailableException;
+import io.spotline.storage.object.VersionDigests;
 import io.spotline.storage.output.OutputConflictException;
 import io.spotline.storage.output.OutputMarker;
 import io.spotline.storage.output.OutputPublisher;
@@ -494,7 +495,10 @@ public final class JobPublisher {
                                                 new OutputCommit.Part(
                                                         output.getObjectIds(index),
                                                         output.getLengths(index),
-                                                        output.getDigests(index)))
+                                                        output.getDigests(index),
+                                                        index < output.getVersionDigestsCount()
+                                                                ? output.getVersionDigests(index)
+                                                                : VersionDigests.NONE))
                                 .toList();
         TsvColumns columns = output.getTsvColumns();
         return new OutputCommit.Output(

@@ -14,13 +14,16 @@ import io.spotline.storage.object.BackgroundTransfers;
 import io.spotline.storage.object.Crc32c;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ObjectWriter;
+import io.spotline.storage.object.VersionDigests;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +66,7 @@ public final class FileAssembler extends Operator<FileItem> {
     private final OutputStore outputStore;
     private final BackgroundTransfers transfers;
     private final List<FileItem> sections = new ArrayList<>();
+    private final AtomicLong versionDigest = new AtomicLong();
     private @Nullable String key;
     private int openedFileCount;
     private @Nullable OpenFile file;
@@ -108,6 +112,7 @@ public final class FileAssembler extends Operator<FileItem> {
         try {
             finishKey();
             outputStore.callOnce(_ -> transfers.awaitTransfers());
+            context.task().getResult().setVersionDigest(versionDigest.get());
         } catch (IOException exception) {
             throw context.task().recordIoFailure(exception);
         }
@@ -199,18 +204,18 @@ public final class FileAssembler extends Operator<FileItem> {
         if (target.remainingBytes != target.trailer.length) {
             return;
         }
-        outputStore.callOnce(
-                store -> {
-                    if (target.length <= MAX_BACKGROUND_FILE_BYTES) {
-                        transfers.startTransfer(1, () -> completeFile(target, store));
-                    } else {
-                        completeFile(target, store);
-                    }
-                });
-        file = null;
         int fileCrc =
                 Crc32c.combineCrcs(
                         target.crc32c, Crc32c.computeCrc(target.trailer), target.trailer.length);
+        outputStore.callOnce(
+                store -> {
+                    if (target.length <= MAX_BACKGROUND_FILE_BYTES) {
+                        transfers.startTransfer(1, () -> completeFile(target, fileCrc, store));
+                    } else {
+                        completeFile(target, fileCrc, store);
+                    }
+                });
+        file = null;
         output.emit(FileLists.formatLine(target.path, target.length, fileCrc, definition.isText()));
         target.indexesByPath.forEach(
                 (path, index) ->
@@ -220,14 +225,25 @@ public final class FileAssembler extends Operator<FileItem> {
     }
 
     /** Tools warn about an index that is older than its file. */
-    private void completeFile(OpenFile target, ObjectStore store) throws IOException {
+    private void completeFile(OpenFile target, int crc32c, ObjectStore store) throws IOException {
         try (ObjectWriter writer = target.writer) {
             writer.appendBytes(target.trailer);
-            writer.completeObject();
+            completeObject(writer, target.path, crc32c, store);
         }
         for (Map.Entry<String, byte[]> index : target.indexesByPath.entrySet()) {
-            store.putBytes(getUri(index.getKey()), index.getValue());
+            byte[] content = index.getValue();
+            try (ObjectWriter writer = store.openWriter(getUri(index.getKey()), content.length)) {
+                writer.appendBytes(content);
+                completeObject(writer, index.getKey(), Crc32c.computeCrc(content), store);
+            }
         }
+    }
+
+    private void completeObject(ObjectWriter writer, String path, int crc32c, ObjectStore store)
+            throws IOException {
+        String digest = HexFormat.of().toHexDigits(crc32c);
+        versionDigest.addAndGet(
+                VersionDigests.verifyUpload(store, getUri(path), writer.completeObject(), digest));
     }
 
     private String getUri(String path) {

@@ -71,6 +71,7 @@ public final class CommittedInputs {
                             file -> {
                                 split.setIsCommitted(true)
                                         .setDigest(file.entry().getDigest())
+                                        .setIsVerified(file.entry().isVerifiedVersion(object))
                                         .setIsText(file.entry().isText())
                                         .setMayBeText(file.entry().mayBeText());
                                 file.tsvValues()

@@ -42,6 +42,9 @@ public sealed class Partition permits Piece {
     /** The sink's part file or the checkpoint object; 0 if there is none or it is corrupt. */
     public long objectId;
 
+    /** Of the sink's part file, from the worker that has verified it; otherwise 0. */
+    public long versionDigest;
+
     /** The object that copies this file alone, outside any checkpoint; 0 if there is none. */
     public long storeCopyId;
 
@@ -194,7 +197,12 @@ public sealed class Partition permits Piece {
 
     /** Records {@code objectId} as the part file or the checkpoint object; 0 is none. */
     public void recordObject(long objectId) {
+        recordObject(objectId, 0);
+    }
+
+    public void recordObject(long objectId, long versionDigest) {
         this.objectId = objectId;
+        this.versionDigest = versionDigest;
     }
 
     /** Forgets a checkpoint object that is corrupt or absent. */

@@ -96,7 +96,9 @@ public final class Task {
         SourceTask source = stage.plan.getSource().getTasks(index);
         double extraBytes = 0;
         for (InputSplit split : source.getSplitsList()) {
-            if (split.getStartOffset() == 0 && !split.getDigest().isEmpty()) {
+            if (split.getStartOffset() == 0
+                    && !split.getDigest().isEmpty()
+                    && !split.getIsVerified()) {
                 extraBytes += (double) (split.getObjectLength() - split.getEndOffset());
             }
         }

@@ -70,7 +70,8 @@ final class JobCommits {
                             for (Partition part : parts) {
                                 output.addObjectIds(part.objectId)
                                         .addLengths(part.storedBytes)
-                                        .addDigests(part.digest);
+                                        .addDigests(part.digest)
+                                        .addVersionDigests(part.versionDigest);
                                 if (part.stage.branch != null) {
                                     output.addTaskIndexes(part.index);
                                 }

@@ -298,6 +298,9 @@ public final class JobProgress {
                 partition.recordObject(
                         stage.isSink() || stage.plan.getIsNondeterministic()
                                 ? record.getObjectIds(index)
+                                : 0,
+                        index < record.getVersionDigestsCount()
+                                ? record.getVersionDigests(index)
                                 : 0);
                 lineage.markChanged(partition);
             }
@@ -367,6 +370,9 @@ public final class JobProgress {
                     .addComputeMicros(partition.computeMicros);
             if (stage.isSink() || stage.plan.getIsNondeterministic()) {
                 record.addObjectIds(partition.objectId);
+            }
+            if (stage.isSink()) {
+                record.addVersionDigests(partition.versionDigest);
             }
         }
         return record.build();

@@ -71,7 +71,7 @@ public final class PartitionCatalog {
         }
         if (stage.isSink()) {
             if (partition.objectId == 0) {
-                partition.recordObject(info.getObjectId());
+                partition.recordObject(info.getObjectId(), info.getVersionDigest());
             }
             lineage.markChanged(partition);
             cancelRedundantAttempts(partition);

@@ -12,6 +12,7 @@ import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreAccessDeniedException;
 import io.spotline.storage.object.StoreUnavailableException;
+import io.spotline.storage.object.ValidatedUpload;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -74,10 +75,11 @@ public final class DirectoryObjectStore implements ObjectStore {
     }
 
     @Override
-    public void putFile(String uri, Path file) throws IOException {
+    public Optional<ValidatedUpload> putFile(String uri, Path file) throws IOException {
         try (FileChannel source = FileChannel.open(file)) {
             writeObject(uri, true, temporaryFile -> copyToFile(source, temporaryFile));
         }
+        return Optional.empty();
     }
 
     /** A file system has no conditional rename, so the comparison is a separate step. */

@@ -3,6 +3,7 @@ package io.spotline.storage.directory;
 import io.spotline.storage.object.LocalFiles;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectWriter;
+import io.spotline.storage.object.ValidatedUpload;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Appends to a temporary file, which it syncs and renames. */
@@ -66,7 +68,7 @@ final class DirectoryObjectWriter implements ObjectWriter {
     }
 
     @Override
-    public void completeObject() throws IOException {
+    public Optional<ValidatedUpload> completeObject() throws IOException {
         DirectoryObjectStore.runOperation(
                 uri,
                 file -> {
@@ -76,6 +78,7 @@ final class DirectoryObjectWriter implements ObjectWriter {
                     LocalFiles.syncPath(LocalFiles.getParent(file));
                     return file;
                 });
+        return Optional.empty();
     }
 
     @Override

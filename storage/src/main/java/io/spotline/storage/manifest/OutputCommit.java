@@ -1,6 +1,7 @@
 package io.spotline.storage.manifest;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.storage.object.VersionDigests;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,15 @@ public record OutputCommit(
         }
     }
 
-    /** The committed attempt of a partition. {@code digest} is the XXH3-64 of the file's bytes. */
-    public record Part(long objectId, long length, long digest) {
+    /**
+     * The committed attempt of a partition. {@code digest} is the XXH3-64 of the file's bytes, and
+     * {@code versionDigest} the {@link VersionDigests} of the file and those that it lists.
+     */
+    public record Part(long objectId, long length, long digest, long versionDigest) {
+        public Part(long objectId, long length, long digest) {
+            this(objectId, length, digest, VersionDigests.NONE);
+        }
+
         public static Part describeContent(long objectId, byte[] content) {
             return new Part(objectId, content.length, Hashing.xxh3_64().hashBytesToLong(content));
         }

@@ -15,6 +15,7 @@ import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.VersionDigests;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -61,6 +62,7 @@ public record OutputManifest(
      * @param crc32c replaces {@code xxh3} in a file that was concatenated in the store; 8 digits
      * @param text whether a named file consists of the lines of {@code writeText} or {@code
      *     writeTsv}; null for a part, and up to release 0.3.0
+     * @param versionDigest see {@link VersionDigests}; only for a part in the S3 output of its job
      */
     public record Entry(
             String path,
@@ -68,11 +70,29 @@ public record OutputManifest(
             long length,
             @Nullable String xxh3,
             @Nullable String crc32c,
-            @Nullable Boolean text) {
+            @Nullable Boolean text,
+            @Nullable String versionDigest) {
         public Entry {
             checkPath(path);
             checkPath(object);
             Objects.requireNonNull(crc32c == null ? xxh3 : crc32c, "xxh3");
+        }
+
+        public Entry(
+                String path,
+                String object,
+                long length,
+                @Nullable String xxh3,
+                @Nullable String crc32c,
+                @Nullable Boolean text) {
+            this(path, object, length, xxh3, crc32c, text, null);
+        }
+
+        /** Returns whether {@code version} is the one that was verified at its upload. */
+        public boolean isVerifiedVersion(ObjectInfo version) {
+            return HexFormat.of()
+                    .toHexDigits(VersionDigests.computeDigest(version, getDigest()))
+                    .equals(versionDigest);
         }
 
         /** Returns {@code xxh3} or {@code crc32c}; see {@link ContentDigests}. */
@@ -154,7 +174,10 @@ public record OutputManifest(
                                 part.length(),
                                 hex.toHexDigits(part.digest()),
                                 null,
-                                null));
+                                null,
+                                part.versionDigest() == VersionDigests.NONE
+                                        ? null
+                                        : hex.toHexDigits(part.versionDigest())));
                 commitHash.putString(path).putLong(part.objectId()).putLong(part.digest());
             }
         }

@@ -119,8 +119,10 @@ public interface ObjectStore extends AutoCloseable {
     /**
      * Creates or replaces the object with the content of {@code file}. A failure to read {@code
      * file} is not a {@link StorageException}.
+     *
+     * @return the upload with its XXH3-64, or empty if the store has confirmed no checksum
      */
-    void putFile(String uri, Path file) throws IOException;
+    Optional<ValidatedUpload> putFile(String uri, Path file) throws IOException;
 
     /**
      * Like {@link #putFile}, but replaces no object.

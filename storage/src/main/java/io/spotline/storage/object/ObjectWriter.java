@@ -2,6 +2,7 @@ package io.spotline.storage.object;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Optional;
 
 /**
  * Creates one object from bytes and from other objects of the same store. The object appears, whole
@@ -20,7 +21,8 @@ public interface ObjectWriter extends Closeable {
      */
     void appendObject(String sourceUri, long length, int crc32c) throws IOException;
 
-    void completeObject() throws IOException;
+    /** Returns the upload with its CRC-32C, or empty if the store has not confirmed that. */
+    Optional<ValidatedUpload> completeObject() throws IOException;
 
     /** Discards an object that is not complete. */
     @Override

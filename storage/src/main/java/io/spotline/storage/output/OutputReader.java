@@ -107,8 +107,7 @@ public final class OutputReader {
     /** Reads {@code object}, and returns whether it has the length and digest of {@code entry}. */
     boolean hasContent(ObjectInfo object, OutputManifest.Entry entry) throws IOException {
         return object.length() == entry.length()
-                && copyAndDigest(object, entry, OutputStream.nullOutputStream())
-                        .equals(entry.getDigest());
+                && ContentDigests.hasDigest(store, object, entry.getDigest());
     }
 
     private String copyAndDigest(ObjectInfo object, OutputManifest.Entry entry, OutputStream output)

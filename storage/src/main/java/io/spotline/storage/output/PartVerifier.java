@@ -11,9 +11,11 @@ import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.VersionDigests;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,8 +25,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Finds the parts of a commit that must be written again, by reading every file. A reused part is
- * first copied to the job's attempts.
+ * Finds the parts of a commit that must be written again, by reading each file that is not the
+ * version which its worker verified. A reused part is first copied to the job's attempts.
  */
 public final class PartVerifier {
     /** One partition of the sink {@code outputName}. */
@@ -70,6 +72,7 @@ public final class PartVerifier {
                 parts.add(part);
             }
         }
+        ParallelTransfers.transferAll(entries, this::adoptVerification);
         Set<PartId> damagedParts = ConcurrentHashMap.newKeySet();
         Queue<Map.Entry<PartId, Entry>> listedFiles = new ConcurrentLinkedQueue<>();
         verifyFiles(
@@ -84,6 +87,37 @@ public final class PartVerifier {
         verifyFiles(List.copyOf(listedFiles), damagedParts, _ -> {});
         parts.retainAll(damagedParts);
         return parts;
+    }
+
+    /**
+     * Counts {@code part} and the files that it lists as verified, if their versions are unchanged.
+     */
+    private void adoptVerification(Entry part) throws IOException {
+        if (part.versionDigest() == null) {
+            return;
+        }
+        List<Entry> files = new ArrayList<>(List.of(part));
+        if (FileLists.isFileList(part) && part.length() > 0) {
+            try {
+                files.addAll(FileLists.readList(store, part, attemptsUri));
+            } catch (ObjectNotFoundException | ObjectChangedException _) {
+                return;
+            }
+        }
+        List<ObjectInfo> objects = new ArrayList<>();
+        long versionDigest = 0;
+        for (Entry file : files) {
+            ObjectInfo object =
+                    listedObjectsByUri.get(StorageUris.joinUri(attemptsUri, file.object()));
+            if (object == null || object.length() != file.length()) {
+                return;
+            }
+            objects.add(object);
+            versionDigest += VersionDigests.computeDigest(object, file.getDigest());
+        }
+        if (HexFormat.of().toHexDigits(versionDigest).equals(part.versionDigest())) {
+            verifiedObjects.addAll(objects);
+        }
     }
 
     /** Adds the part of each absent or damaged one of {@code files} to {@code damagedParts}. */

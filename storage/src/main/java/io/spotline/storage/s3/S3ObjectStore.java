@@ -9,6 +9,7 @@ import io.spotline.storage.object.ObjectWriter;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreAccessDeniedException;
+import io.spotline.storage.object.ValidatedUpload;
 import io.spotline.storage.object.WriteGuard;
 import java.io.IOException;
 import java.io.InputStream;
@@ -171,8 +172,8 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public void putFile(String uri, Path file) throws IOException {
-        uploader.putFile(uri, file, S3Uploader.Precondition.NONE);
+    public Optional<ValidatedUpload> putFile(String uri, Path file) throws IOException {
+        return uploader.putFile(uri, file, S3Uploader.Precondition.NONE);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.spotline.storage.s3;
 
 import io.spotline.storage.object.BackgroundTransfers;
+import io.spotline.storage.object.Crc32c;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
@@ -9,6 +10,7 @@ import io.spotline.storage.object.ObjectWriter;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreUnavailableException;
+import io.spotline.storage.object.ValidatedUpload;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +18,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -151,16 +154,21 @@ final class S3ObjectWriter implements ObjectWriter {
     }
 
     @Override
-    public void completeObject() throws IOException {
+    public Optional<ValidatedUpload> completeObject() throws IOException {
         if (openUploadId == null) {
-            store.putBytes(uri, takePendingBytes());
-            return;
+            byte[] content = takePendingBytes();
+            String digest = HexFormat.of().toHexDigits(Crc32c.computeCrc(content));
+            return uploader.putBody(
+                            uri, S3Uploader.Body.wrapBytes(content), S3Uploader.Precondition.NONE)
+                    .map(version -> new ValidatedUpload(version, digest));
         }
         String uploadId = openUploadId;
         if (pendingBytes > 0) {
             uploadPendingBytes();
         }
         completeUpload(uploadId, null);
+        // No checksum covers the copied parts.
+        return Optional.empty();
     }
 
     private void completeUpload(String uploadId, @Nullable String ifNoneMatch) throws IOException {

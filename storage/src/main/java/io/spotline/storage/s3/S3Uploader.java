@@ -1,29 +1,33 @@
 package io.spotline.storage.s3;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.storage.object.ContentDigests;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.RangeInputStream;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreUnavailableException;
+import io.spotline.storage.object.ValidatedUpload;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +41,7 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
 /** Writes S3 objects. Every body carries a CRC32C, which the store verifies. */
 public final class S3Uploader {
@@ -107,7 +112,19 @@ public final class S3Uploader {
                 body.createRequestBody(progress));
     }
 
-    void putFile(String uri, Path file, Precondition precondition) throws IOException {
+    /** Returns the new version, unless the reply does not confirm the body's checksum. */
+    Optional<ObjectInfo> putBody(String uri, Body body, Precondition precondition)
+            throws IOException {
+        PutObjectResponse response =
+                requests.sendWithRetries(
+                        uri, progress -> sendPut(uri, body, precondition, progress));
+        return Optional.ofNullable(response.eTag())
+                .filter(_ -> body.checksum().equals(response.checksumCRC32C()))
+                .map(etag -> new ObjectInfo(uri, body.length(), S3ObjectStore.quoteEtag(etag)));
+    }
+
+    Optional<ValidatedUpload> putFile(String uri, Path file, Precondition precondition)
+            throws IOException {
         try (FileSource source = new FileSource(file)) {
             long length = source.getLength();
             long partBytes = computePartBytes(length, preferredPartBytes);
@@ -115,17 +132,15 @@ public final class S3Uploader {
                 throw new StorageException(
                         uri, file + " has length=" + length + ", above S3's object limit", null);
             }
-            if (length <= partBytes) {
-                Body body = source.createBody(0, length);
-                requests.sendWithRetries(
-                        uri, progress -> sendPut(uri, body, precondition, progress));
-            } else {
-                putMultipart(uri, source, partBytes, precondition);
-            }
+            Optional<ObjectInfo> version =
+                    length <= partBytes
+                            ? putBody(uri, source.createBody(0, length), precondition)
+                            : putMultipart(uri, source, partBytes, precondition);
+            return version.map(object -> new ValidatedUpload(object, source.getDigest()));
         }
     }
 
-    private void putMultipart(
+    private Optional<ObjectInfo> putMultipart(
             String uri, FileSource source, long partBytes, Precondition precondition)
             throws IOException {
         String uploadToken = UUID.randomUUID().toString();
@@ -133,17 +148,35 @@ public final class S3Uploader {
         boolean isCompleted = false;
         try {
             List<CompletedPart> parts = new ArrayList<>();
+            boolean isValidated = true;
             long length = source.getLength();
             for (long offset = 0; offset < length; offset += partBytes) {
                 Body body = source.createBody(offset, Math.min(partBytes, length - offset));
-                parts.add(uploadPart(uri, uploadId, parts.size() + 1, body));
+                int partNumber = parts.size() + 1;
+                UploadPartResponse response = uploadPart(uri, uploadId, partNumber, body);
+                isValidated &= body.checksum().equals(response.checksumCRC32C());
+                parts.add(
+                        CompletedPart.builder()
+                                .partNumber(partNumber)
+                                .eTag(response.eTag())
+                                .checksumCRC32C(body.checksum())
+                                .build());
             }
-            requests.sendWithRetries(
-                    uri,
-                    progress ->
-                            sendComplete(
-                                    uri, uploadId, uploadToken, parts, precondition, progress));
+            String etag =
+                    requests.sendWithRetries(
+                            uri,
+                            progress ->
+                                    sendComplete(
+                                            uri,
+                                            uploadId,
+                                            uploadToken,
+                                            parts,
+                                            precondition,
+                                            progress));
             isCompleted = true;
+            return isValidated
+                    ? Optional.of(new ObjectInfo(uri, length, S3ObjectStore.quoteEtag(etag)))
+                    : Optional.empty();
         } catch (ObjectNotFoundException e) {
             // The store has discarded the upload; a new one can succeed.
             throw new StoreUnavailableException(uri, e.getCause());
@@ -169,7 +202,7 @@ public final class S3Uploader {
         return requests.sendWithRetries(uri, _ -> client.createMultipartUpload(request)).uploadId();
     }
 
-    private CompletedPart uploadPart(String uri, String uploadId, int partNumber, Body body)
+    private UploadPartResponse uploadPart(String uri, String uploadId, int partNumber, Body body)
             throws IOException {
         UploadPartRequest request =
                 UploadPartRequest.builder()
@@ -179,20 +212,12 @@ public final class S3Uploader {
                         .partNumber(partNumber)
                         .checksumCRC32C(body.checksum())
                         .build();
-        String etag =
-                requests.sendWithRetries(
-                        uri,
-                        progress ->
-                                client.uploadPart(request, body.createRequestBody(progress))
-                                        .eTag());
-        return CompletedPart.builder()
-                .partNumber(partNumber)
-                .eTag(etag)
-                .checksumCRC32C(body.checksum())
-                .build();
+        return requests.sendWithRetries(
+                uri, progress -> client.uploadPart(request, body.createRequestBody(progress)));
     }
 
-    Object sendComplete(
+    /** Returns the ETag of the new object. */
+    String sendComplete(
             String uri,
             String uploadId,
             String uploadToken,
@@ -217,7 +242,7 @@ public final class S3Uploader {
             if (response.eTag() == null) {
                 throw new IOException("the reply to CompleteMultipartUpload has no ETag");
             }
-            return response;
+            return response.eTag();
         } catch (S3Exception e) {
             if (e.statusCode() != 404 && !ENDED_UPLOAD_CODES.contains(S3Requests.getErrorCode(e))) {
                 throw e;
@@ -227,7 +252,7 @@ public final class S3Uploader {
             if (!uploadToken.equals(object.metadata().get(UPLOAD_TOKEN_KEY))) {
                 throw new ObjectNotFoundException(uri, e);
             }
-            return object;
+            return object.eTag();
         }
     }
 
@@ -278,6 +303,7 @@ public final class S3Uploader {
     private static final class FileSource implements AutoCloseable {
         private final Path file;
         private final RandomAccessFile input;
+        private final HashStream64 digest = Hashing.xxh3_64().hashStream();
 
         FileSource(Path file) throws IOException {
             this.file = file;
@@ -288,10 +314,17 @@ public final class S3Uploader {
             return input.length();
         }
 
+        /** Returns the XXH3-64 of the same read that gave the bodies their checksums. */
+        String getDigest() {
+            return HexFormat.of().toHexDigits(digest.getAsLong());
+        }
+
         Body createBody(long startOffset, long length) throws IOException {
             CRC32C crc = new CRC32C();
-            new CheckedInputStream(openRange(startOffset, length), crc)
-                    .transferTo(OutputStream.nullOutputStream());
+            ContentDigests.readBuffers(
+                    openRange(startOffset, length),
+                    (buffer, byteCount) -> crc.update(buffer, 0, byteCount),
+                    (buffer, byteCount) -> digest.putBytes(buffer, 0, byteCount));
             return new Body(() -> openRange(startOffset, length), length, encodeCrc(crc));
         }
 

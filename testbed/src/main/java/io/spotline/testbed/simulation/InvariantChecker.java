@@ -162,7 +162,6 @@ final class InvariantChecker {
         boolean isWorking =
                 job.isCommitDecided
                         || job.hasEnded()
-                        || cluster.leader.isVerifyingOutput(job)
                         || cluster.getLiveWorkers().stream()
                                 .flatMap(worker -> worker.tasks.getAttempts().stream())
                                 .anyMatch(

@@ -50,7 +50,6 @@ final class SimulatedLeader {
     private final Deque<List<MetadataRecord>> uncommittedProposals = new ArrayDeque<>();
     private final List<Runnable> requestsAwaitingLeader = new ArrayList<>();
     private final List<Long> exitedWorkerIds = new ArrayList<>();
-    private final Map<Long, OutputVerification> verificationsByJobId = new LinkedHashMap<>();
     private @Nullable Scheduler scheduler;
     private @Nullable RecordFeed feed;
     private List<CompletedStages> completedStages = List.of();
@@ -99,10 +98,6 @@ final class SimulatedLeader {
                 : scheduler.createWorkerStatuses(getEpochMicros()).stream()
                         .filter(status -> !status.getDraining())
                         .count();
-    }
-
-    boolean isVerifyingOutput(SimulatedJob job) {
-        return verificationsByJobId.containsKey(job.jobId);
     }
 
     int getConnectionCount() {
@@ -158,8 +153,6 @@ final class SimulatedLeader {
                 .flatMap(List::stream)
                 .forEach(this::commitRecord);
         uncommittedProposals.clear();
-        verificationsByJobId.values().forEach(OutputVerification::cancelReads);
-        verificationsByJobId.clear();
         connections.values().forEach(connection -> connection.worker.handleClosure(connection));
         connections.clear();
         clock.scheduleAfter(cluster.control.electionSeconds(), this::electLeader);
@@ -225,7 +218,7 @@ final class SimulatedLeader {
             switch (command) {
                 case SchedulerCommand.SendMessage send ->
                         sendMessage(send.workerId(), send.message());
-                case SchedulerCommand.ProposeRecords proposal -> handleProposal(proposal.records());
+                case SchedulerCommand.ProposeRecords proposal -> proposeRecords(proposal.records());
                 case SchedulerCommand.SaveEntry _, SchedulerCommand.DiscardEntry _ ->
                         throw new IllegalStateException("a simulated job has no cache");
                 case SchedulerCommand.LogMessage line ->
@@ -289,25 +282,6 @@ final class SimulatedLeader {
             }
         }
         connection.transmit(() -> connection.worker.receiveMessage(connection, message));
-    }
-
-    /** A commit is proposed once its files are verified. */
-    private void handleProposal(List<MetadataRecord> records) {
-        proposeRecords(records.stream().filter(record -> !record.hasCommitDecided()).toList());
-        records.stream().filter(MetadataRecord::hasCommitDecided).forEach(this::startVerification);
-    }
-
-    private void startVerification(MetadataRecord commit) {
-        OutputVerification verification =
-                new OutputVerification(
-                        cluster,
-                        commit.getCommitDecided(),
-                        () -> {
-                            verificationsByJobId.remove(commit.getJobId());
-                            proposeRecords(List.of(commit));
-                        });
-        verificationsByJobId.put(commit.getJobId(), verification);
-        verification.startReads();
     }
 
     private void proposeRecords(List<MetadataRecord> records) {

@@ -15,14 +15,19 @@ import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ObjectWriter;
+import io.spotline.storage.object.ValidatedUpload;
+import io.spotline.storage.object.VersionDigests;
 import io.spotline.storage.output.OutputPublisher;
 import io.spotline.storage.output.OutputReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,7 +55,8 @@ interface AssembledFilesContract {
                 "b1 o1 b1",
                 "o5120",
                 "b1 o5120 o5121 o5119 o1 o6000 b0",
-                "b3000 b3000 o5120 b1"
+                "b3000 b3000 o5120 b1",
+                "o33000 b1"
             })
     default void concatenatesBytesAndObjectsOfAnySize(String items) throws IOException {
         List<String> kinds = List.of(items.split(" ", -1));
@@ -61,6 +67,7 @@ interface AssembledFilesContract {
         String uri = getBaseUri() + "a +%20/file";
         ByteArrayOutputStream expected = new ByteArrayOutputStream();
         int combinedCrc = 0;
+        Optional<ValidatedUpload> upload;
         try (ObjectWriter writer =
                 getStore()
                         .openWriter(
@@ -79,12 +86,44 @@ interface AssembledFilesContract {
                         Crc32c.combineCrcs(combinedCrc, Crc32c.computeCrc(content), content.length);
             }
             assertThat(getStore().findObject(uri)).isEmpty();
-            writer.completeObject();
+            upload = writer.completeObject();
         }
 
+        String digest = HexFormat.of().toHexDigits(combinedCrc);
+        assertThat(VersionDigests.verifyUpload(getStore(), uri, upload, digest))
+                .isEqualTo(
+                        VersionDigests.computeDigest(
+                                getStore().listObjects(uri).getFirst(), digest));
+        assertThatThrownBy(() -> VersionDigests.verifyUpload(getStore(), uri, upload, "0badc0de"))
+                .hasMessageContaining("differs from the bytes");
         assertThat(Arrays.mismatch(getStore().readBytes(uri), expected.toByteArray()))
                 .isEqualTo(-1);
         assertThat(combinedCrc).isEqualTo(Crc32c.computeCrc(expected.toByteArray()));
+    }
+
+    /** The largest length takes a multipart upload. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000, 65 * MIB})
+    default void verifiesAnUploadedFileByItsListedVersion(int length, @TempDir Path directory)
+            throws IOException {
+        Path file = Files.write(directory.resolve("part"), generateContent(length));
+        String digest =
+                HexFormat.of()
+                        .toHexDigits(
+                                OutputCommit.Part.describeContent(0, Files.readAllBytes(file))
+                                        .digest());
+        String uri = getBaseUri() + "part";
+
+        Optional<ValidatedUpload> upload = getStore().putFile(uri, file);
+
+        assertThat(upload.isPresent()).isEqualTo(uri.startsWith("s3:"));
+        assertThat(VersionDigests.verifyUpload(getStore(), uri, upload, digest))
+                .isEqualTo(
+                        VersionDigests.computeDigest(
+                                getStore().listObjects(uri).getFirst(), digest));
+        assertThatThrownBy(
+                        () -> VersionDigests.verifyUpload(getStore(), uri, upload, "0".repeat(16)))
+                .hasMessageContaining("differs from the bytes");
     }
 
     @Test

@@ -25,6 +25,7 @@ import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TaskSucceeded;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.storage.manifest.OutputLayout;
+import io.spotline.storage.object.VersionDigests;
 import io.spotline.worker.concurrent.Cancellation;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.DataDirectory;
@@ -48,6 +49,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -525,12 +527,21 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                         stage.getFileSuffix(),
                         spec.getKey().getPartitionIndex(),
                         spec.getAttemptId());
-        job.createOutputStore().callUntilAvailable(store -> store.putFile(uri, outputFile));
-        // Each retry reads the file again, so only a check after the upload covers the stored
-        // bytes.
-        PartFiles.verifyPart(outputFile, info);
+        String digest = HexFormat.of().toHexDigits(info.getDigest());
+        PartitionInfo.Builder result = info.toBuilder().setObjectId(spec.getAttemptId());
+        // That of info covers the files which the part lists.
+        job.createOutputStore()
+                .callUntilAvailable(
+                        store ->
+                                result.setVersionDigest(
+                                        info.getVersionDigest()
+                                                + VersionDigests.verifyUpload(
+                                                        store,
+                                                        uri,
+                                                        store.putFile(uri, outputFile),
+                                                        digest)));
         DataDirectory.deleteTree(outputFile);
-        return info.toBuilder().setObjectId(spec.getAttemptId()).build();
+        return result.build();
     }
 
     private void finishAttempt(Outcome<PartitionInfo> outcome) {
