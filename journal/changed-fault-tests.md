@@ -144,3 +144,24 @@ The independent testers (models) of the last fixes read their changes of tests. 
 | a30e89fb | `ProgramDigesterTest` | The same assertions in a fixed environment. The class no longer uses the inherited one. |
 | c88b3bdb | `OutputMarkerTest` | The same rows, with the intended new expectations. Weaker in that they are skipped, not failed, if `PosixAcls.writeAcl` returns false. |
 | a9c14204 | `releasesTheWorkersOfAJobWhoseEndIsDelayed` | It lost its cases of a delayed commit, which is an expected failure and a known issue again. |
+
+## Release 0.5.0
+
+An independent reviewer (a model), who wrote none of these changes, compared the tests at 1c1e25bf with 4e8accc0, without running them. The deleted tests of the scanner were compared by name, not case by case.
+
+| Test | Verdict |
+| --- | --- |
+| The checker's `no_rollback` (fa8896a2) | Weaker than its reason requires. It excludes other jobs and earlier tasks, with negative controls. But the fault names only the job, so damage to one output excuses every stage from then on, including those that feed only intact outputs. A needless rollback there would pass. The fault should name the damaged sinks. |
+| `ProgramDigesterTest`, `ScriptCorpusTest`, `ProgramVersionsTest` | Deleted with the scanner, as intended, but weaker in three respects. `CommandObserverTest` checks a variable's value and the worker's credential, but not another secret in an absent path. It changes a huge file only by appending, so a missed edit of equal size would pass. No successor of `twoVersionsOfAFileProveNothingInAnyLaterSum` was found. |
+| `FrozenReleaseIT` | The restart of old jobs is intended, but the test is weaker. It no longer finishes jobs from Raft storage, and `FrozenMathIT` finishes only a restarted one. A defect in continuing from checkpoints after an ordinary upgrade could pass, because that case now uses an edited decision log. |
+| `FrozenRetentionIT.opensRetainedDataTaskLogsAndRuns` | Weaker: 0.4.0 replaced 0.3.0 instead of joining it. A failure to open the task logs of 0.3.0 would pass. |
+| `LocalInputsTest.pinsTheContentOfALargeInput` | This expected failure became a test of the behavior. It is skipped on tmpfs, where the documented limit remains without a test. |
+| `InterruptedListingTest` | Stricter overall: an outage or rename at every call, and a real unmount where a namespace is available. It accepts a complete result instead of a refusal, as intended. It also accepts no match during any outage, but never a partial one. |
+| `OutputMarkerTest.keepsTheOutputGroupWithoutAnAcl` | Stricter. It is no longer expected to fail, and asserts the same group on the published file. |
+| `CommandObserverTest` (2af473d1) | Changed as intended: appending now prevents reuse. Six cases are new, and `chmod` keeps "after modifying it" covered. |
+| `ChildProcessTest` (ea73967e) | As strict on the reported signal, with SIGTERM for SIGINT. No case shows that a command inherits an ignored SIGINT. |
+| `ResumeIT`, the checker's `resumption` | Changed as intended: a changed dependency or jar causes a rerun. Stale reuse still fails, and fewer refusals are excused. The test that a job without retention digests no file has no successor, so that cost could return. |
+| `ResumeRecoveryIT` | Changed as intended. It spares the dependency records. `ResumeIT` covers their deletion, but not their corruption. |
+| `FormatVersionTest`, `LegacyProgramDigesterTest`, the legacy cases of `ExactRecordsTest` and `JvmWideCallsTest` | Deleted with the legacy rules, as intended. `PlanVersionTest` keeps the CSV case. |
+| `SplitPlannerTest`, and the size limits in `SubmissionTest`, `PinnedInputsTest`, `CommandsIT` and `ConsistentDefinitionIT` | As strict, with the new splits and limits. |
+| `CommandIsolationTest`, `PipeByKeyTest`, `ExternalReadsTest`, `HeavyToolIT`, `SideFileCacheTest`, `WaitRequestTest`, `FleetOrdersTest`, `ExportContract`, `ArchitectureTest` | As strict or stricter. They follow the new implementation, and several are no longer expected to fail. |
