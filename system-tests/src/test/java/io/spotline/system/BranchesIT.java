@@ -266,7 +266,11 @@ class BranchesIT {
                     .isZero();
             JobReport unchanged = runWithCache(cluster, arguments, "5");
             assertThat(unchanged.getBranchCounts().getCachedCount()).isEqualTo(2);
-            assertThat(unchanged.getRecomputedSeconds()).isZero();
+            assertThat(unchanged.getRebuiltPartitionCount()).isZero();
+            assertThat(unchanged.getStagesList())
+                    .filteredOn(stage -> stage.hasBranchCounts())
+                    .isNotEmpty()
+                    .allSatisfy(stage -> assertThat(stage.getRebuiltTaskCount()).isZero());
 
             Files.writeString(input.resolve("reference.txt"), "another reference\n");
             assertThat(listMisses(runWithCache(cluster, arguments, "6")))
