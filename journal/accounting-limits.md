@@ -24,4 +24,4 @@ Each has two executions that give the leader the same inputs, and need different
 | The store is down, so the job must be `stalled`. | The store is unreachable only for this group, and a successor has ended the job. | A lease refuses all replies in each long outage. A notice from the successor does not cross the same partition. |
 
 The full arguments are in [compute time](bugs/compute-time-counted-twice-or-omitted.md) and [fenced groups](bugs/fenced-group-acts-on-stale-state.md). None of these
-affects an output. docs/guarantees.md states the assumptions, and the three tests remain expected to fail.
+affects an output. docs/reference/guarantees.md states the assumptions, and the three tests remain expected to fail.

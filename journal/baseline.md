@@ -27,9 +27,9 @@ of the adaptive runs, so only the `checkpoint-only` runs read a checkpoint. Thei
 ## Beside Spark
 
 Tuned Spark 4.3 took 119.1 s for the same input on 24 one-core workers, in one run on the same machine at a load average of up to
-23. [docs/performance.md](../docs/performance.md) has the alternating runs on a quiet machine.
+23. [docs/reference/performance.md](../docs/reference/performance.md) has the alternating runs on a quiet machine.
 
 ## Later gain
 
 Alternating on a quiet machine, 24 × 1, seed 11, after one warm-up each: the baseline took 27.9, 29.1 and 29.0 s, and c10eb77 took 23.4,
-23.4 and 23.3 s. [docs/performance.md](../docs/performance.md) has the current comparison.
+23.4 and 23.3 s. [docs/reference/performance.md](../docs/reference/performance.md) has the current comparison.

@@ -33,7 +33,7 @@ A third reader (a model) compared these with 059e595, at f99ff7c1, without runni
 | `StandbyTest`, `PriorityTest`, `StoreHandoverTest` (now `LeaderHandoverTest`), `FormatVersionTest`, `CodeDigesterTest`, `PieceCodecTest` | As strict. Helpers were extracted or renamed, with the same values. |
 | `PublishedFilesTest.readsValidFastq` | Stricter. Three wrapped files must give their records instead of a refusal. |
 | `PipeTest.rejectsStatusZeroAfterSignalToAllProcesses` | As strict in its replacement, `CommandIsolationTest.reportsASignalToAllProcessesAsFaultOfWorker`. |
-| `ResumeIT` | Stricter about stale reuse. One assertion is inverted, as docs/resume.md describes. |
+| `ResumeIT` | Stricter about stale reuse. One assertion is inverted, as docs/guide/resume.md describes. |
 | `stallsOnFullFileSystemAndMovesTheWork` | Justified, but it no longer covers an empty file system that is too small, followed by a larger worker. Such a job now fails. |
 | `StoreOutageTest.publishesAfterStoreOutageAndRestart` | Justified. The outage starts after the decision, which now reads the parts. A new case has the old timing, without the restart and the cancellation. |
 

@@ -118,7 +118,7 @@ Five more runs followed, in this order:
 | After, `adaptive` | 76 to 121 | 8,080 | 1.87 | 130 ms | 4.58 s |
 
 On the 8-core VM, an earlier version had given 9,862 to 10,979 per second and a p99 of 16 to 82 ms. The new one meets every
-target there (docs/scale.md), so the misses above came from the loaded machine.
+target there (docs/reference/scale.md), so the misses above came from the loaded machine.
 
 Version C's rate and p99 did not recur, although the code that runs between failovers is the same. A possible cause is that under more
 load the workers' three threads parse tables more slowly than the pacer sends them. That was not verified.

@@ -25,7 +25,7 @@ average of 45 to 90. Wall times are inflated and noisy at that load, so the tabl
 | 300,000 orders | 24.3, 20.9, 22.0 | 15.6, 13.7, 15.3 | 6.7 to 8.7 s, or 44 to 56% |
 
 - A worker's start up to its registration took 0.7 to 1.2 s and 1.3 to 1.7 CPU seconds, with 154 MB resident. That is an upper bound for a
-  child, which would need neither TLS nor Netty. A trivial job takes 0.03 s on a warm worker (docs/performance.md).
+  child, which would need neither TLS nor Netty. A trivial job takes 0.03 s on a warm worker (docs/reference/performance.md).
 - A pipe between two JVMs carried 1.3 to 1.7 GB/s in writes of 64 KiB, with a round trip of 10 to 20 µs. Control messages would be free.
   Fetched input would cost another copy at that rate, or the fetch buffers would have to become shared mappings.
 
@@ -70,7 +70,7 @@ runs on an otherwise idle 32-core VM, with 24 × 1 workers, `adaptive`, a new cl
 | Trivial job, median of the next four | 0.056, 0.059, 0.047 | 0.071, 0.068, 0.061 | +0.012 s |
 
 **In this series the pipeline's loss exceeded 5%. Later ones show none** ([below](#later-measurements)). The ranges of the wall times overlap, and both versions took almost
-three times as long as in docs/performance.md, with 40% busy slots. The VM's disk is the suspect, which was not verified. The CPU times
+three times as long as in docs/reference/performance.md, with 40% busy slots. The VM's disk is the suspect, which was not verified. The CPU times
 do not overlap, so about 5% more CPU time seemed real.
 
 Five pairs of simultaneous runs with 3 million pairs on 2 × 1 workers, at a load average of 45 to 99, did not reproduce it: wall time

@@ -34,7 +34,7 @@ These options were compared by reasoning; only the last was built.
 
 ## Measurements
 
-All are measured on 32 vCPUs at load averages of 30 to 110, so only CPU times and sizes are comparable. `docs/formats.md` has the final table.
+All are measured on 32 vCPUs at load averages of 30 to 110, so only CPU times and sizes are comparable. `docs/guide/formats.md` has the final table.
 
 | Gap | Change | Before | After |
 | --- | --- | --- | --- |

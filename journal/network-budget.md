@@ -64,7 +64,7 @@ return after 90 to 240 s. Cells are the worst overhead of three nights, under `a
 
 HashChain on 100 machines. A first run had division and the measured copy cost, but the old formulas and the needless pieces: 24 stages
 under `crash` (seed 7302, one burst) took 423 s, and copied 154 GB. With the new policy (d622b21), all 45 stages copied 157 to 162 GB;
-docs/scale.md has those runs. They miss the target of 1.36 times the ideal time by 5% and 6%. Beyond the failure-free 550 s, seed 7301
+docs/reference/scale.md has those runs. They miss the target of 1.36 times the ideal time by 5% and 6%. Beyond the failure-free 550 s, seed 7301
 spent about 75 s on copies and single losses, and 85 s in the two bursts, each of which rebuilt three or four levels with half a fleet.
 
 HashChain on 800 simulated machines (`--data-scale 8 --store-bandwidth 96`) takes 696 s without faults, 966 s under `peak`, and 1,145 s and

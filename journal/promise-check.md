@@ -4,7 +4,7 @@
 
 The modules' tests and the simulator passed, but they were written with the code and share its assumptions. The checker was written
 from the design, the user documentation and the Protocol Buffers schemas. Before its checks were committed, the only product code that
-was read for it was the stand-in's fault endpoint, the launcher and the choice of partition counts. [docs/guarantees.md](../docs/guarantees.md)
+was read for it was the stand-in's fault endpoint, the launcher and the choice of partition counts. [docs/reference/guarantees.md](../docs/reference/guarantees.md)
 describes it, and has the latest results.
 
 ## Bugs found
@@ -93,7 +93,7 @@ these fixes after 174 runs, of which two failed. Each fix has a test that fails 
 | 21 | A coordinator exited without a disk fault. | A deadlock in Ratis between closing the log and evicting its cache. | 90 | `RaftShutdown` |
 | 22 | A completed job reported a wall time of 0. | A recovery restored records from a leader whose clock had been ahead. | 4291 | `cb8636a` |
 
-At `cb8636a` no run failed ([docs/guarantees.md](../docs/guarantees.md#results)). Three new bugs in the 414 runs before, after 403 clean
+At `cb8636a` no run failed ([docs/reference/guarantees.md](../docs/reference/guarantees.md#results)). Three new bugs in the 414 runs before, after 403 clean
 ones, suggest that more remain at about that rate, and that an overloaded machine finds them sooner.
 
 On nine machines, two members restarted their Raft servers 7 to 8 s after a start, while a new leader's first entries were arriving.

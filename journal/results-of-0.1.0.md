@@ -5,7 +5,7 @@ the engine would choose, which flattered it. The real runs used `--copy-cpu 15`.
 
 ## Results at full size (simulated)
 
-These nights use the [simulator](../docs/simulator.md)'s default scenario: 800 workers, 45 stages and 30 TB. Without faults it takes
+These nights use the [simulator](../docs/operations/simulator.md)'s default scenario: 800 workers, 45 stages and 30 TB. Without faults it takes
 1.97 h in the `split` store profile and 2.59 h in `shared`. *Overhead* is billed worker time, and *bill* is the cost, both relative
 to that run at the on-demand price. The policy starts without history, and the seeds were not used for tuning. The tables are from
 commit bd388bb.
@@ -118,7 +118,7 @@ Four costs grow with the fleet:
 ## Many machines under faults (measured, time-scaled)
 
 One run each. Completed runs of one size have the same output digest. The simulator got the failure-free run's report, the trace,
-S, the cap and the copy cost. Its figures below omit the CPU time of shuffles and connections, which [`--network overlay`](../docs/simulator.md#networks) adds.
+S, the cap and the copy cost. Its figures below omit the CPU time of shuffles and connections, which [`--network overlay`](../docs/operations/simulator.md#networks) adds.
 
 **200 machines**, 15.8 GB, S = 237, store cap 251 MB/s, deadline 61 s, commit 8b6cfaa.
 

@@ -1,7 +1,7 @@
 # Where the time of a row goes
 
 **Problem.** The goals were 1.3 times the speed of 0.2.0 on the nightly pipeline, and 1.2 times DuckDB's on each suite job. **The first was
-missed with no gain at all, and the second is met by three jobs of seven.** docs/performance.md has the times. All figures are measured.
+missed with no gain at all, and the second is met by three jobs of seven.** docs/reference/performance.md has the times. All figures are measured.
 
 ## The nightly pipeline is bound by the machine's total CPU time
 

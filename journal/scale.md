@@ -24,7 +24,7 @@ Not run then: more than 200 workers, and `lineage` and `checkpoint-all` under a 
 
 # From 200 to 802 machines
 
-docs/scale.md has the results. This section has the options, and what each gained. All figures are measured, one run each unless
+docs/reference/scale.md has the results. This section has the options, and what each gained. All figures are measured, one run each unless
 stated, with 110,000 pairs per worker. The machines were over twice as fast as in the runs above, so the two sets do not compare:
 20 workers now took 22.5 s before any change. A faster engine on the same network scales worse, and the ratio fell from 56% to 49%.
 
@@ -151,7 +151,7 @@ Ten machines have few connections, so the rejected variants may still gain on hu
 
 # `peak` and `crash` on 200 machines
 
-Measured at 8b6cfaa, one run each, in the order no cap, `peak`, cap, `crash`; docs/scale.md has the tables. Three coordinators, six store
+Measured at 8b6cfaa, one run each, in the order no cap, `peak`, cap, `crash`; docs/reference/scale.md has the tables. Three coordinators, six store
 machines and the client had two cores each. The first 20 of the same worker machines then ran the small input three times. The four
 large runs had the digest cf48529c844ecb64, and no process logged an error under a trace.
 

@@ -100,7 +100,7 @@ input and one run per row; HashChain (536,000 rows, 5 stages, 500 rounds, the so
 
 ## The leader (extrapolated)
 
-[docs/scale.md](../docs/scale.md) only says that 45 stages of 25,000 partitions fit in 4 GB, which is at most 3.8 KB each. A class histogram of the
+[docs/reference/scale.md](../docs/reference/scale.md) only says that 45 stages of 25,000 partitions fit in 4 GB, which is at most 3.8 KB each. A class histogram of the
 simulator with `copies-3` gives a lower bound of about 230 bytes: `Partition` 96, `Task` 48, and the lists. Raft's log and the
 metadata are not in it. A location table has 12 bytes per row. For 6,400 slots and 45 stages:
 

@@ -153,7 +153,7 @@ The first real nights, on ext4 at 3a2e317 with S = 425: `calm` 26.9 and 30.1 s (
 
 ## The nights that the simulator was fitted to
 
-docs/cost-model.md has the later nights, which validate the fit on new seeds.
+docs/internals/cost-model.md has the later nights, which validate the fit on new seeds.
 
     benchmarks/measure_overhead.py --scratch TMPFS --results overhead.json --heap-mb-per-core 1200 --seed 41 --history-nights 2
 

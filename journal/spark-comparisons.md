@@ -1,6 +1,6 @@
 # Comparisons with Spark
 
-[docs/performance.md](../docs/performance.md) has the current figures. This file keeps those that they replaced, and what the
+[docs/reference/performance.md](../docs/reference/performance.md) has the current figures. This file keeps those that they replaced, and what the
 measurements suggested.
 
 ## Earlier figures

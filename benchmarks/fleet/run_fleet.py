@@ -2,7 +2,7 @@
 """Runs jobs on a fleet, one after another. Start it on every machine, with only --index changed.
 
 Each run has a new cluster. Machine 0 publishes each start and end, and keeps the results.
-docs/scale.md describes the procedure.
+docs/reference/scale.md describes the procedure.
 """
 
 import os

@@ -22,7 +22,7 @@ ROUTER_ADDRESS = "10.201.0.1"
 NAMESPACE_VARIABLE = "SPOTLINE_LOCAL_FLEET_DIRECTORY"
 ISOLATION_OPTIONS = ["--pid", "--fork", "--mount-proc", "--kill-child"]
 
-# The test fleet of docs/scale.md, per slot.
+# The test fleet of docs/reference/scale.md, per slot.
 REFERENCE_PAIR_COUNT = 250_000
 REFERENCE_WAIT_MICROS = 60
 REFERENCE_LINK_MB_PER_SECOND = 50

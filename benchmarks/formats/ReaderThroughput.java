@@ -29,7 +29,7 @@ import java.util.List;
 /**
  * Prints the decompressed megabytes that one reader parses per CPU-second of one thread.
  *
- * <p>Arguments: a format name from {@link #createFormat} and a file. See docs/formats.md.
+ * <p>Arguments: a format name from {@link #createFormat} and a file. See docs/guide/formats.md.
  */
 public final class ReaderThroughput implements SourceEnvironment {
     private static final int TRIAL_COUNT = 3;

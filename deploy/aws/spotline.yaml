@@ -1,4 +1,4 @@
-# Never deployed on AWS. See docs/aws.md.
+# Never deployed on AWS. See docs/operations/aws.md.
 AWSTemplateFormatVersion: "2010-09-09"
 Description: A Spotline cluster in one zone, with three coordinators that start spot workers.
 

@@ -1,4 +1,4 @@
-# Untested on a cluster: checked only with "kubectl kustomize". See docs/installing.md.
+# Untested on a cluster: checked only with "kubectl kustomize". See docs/operations/installing.md.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: spotline

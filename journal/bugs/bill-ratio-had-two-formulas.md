@@ -19,6 +19,6 @@ An independent tester (a model) of the operator's tools then found four more:
 | A frequent key and unreplaced losses gave 1.31 instead of 0.47. | The tail assumed that single records can be divided. | The largest bucket stays in one slot. Each file now reports its own: a first attempt used the heavy buckets, which small files and runs lack. |
 | Concurrent jobs of 0.3.0 had a fraction of their ratio after an upgrade. | Their share stood in for the fleet's slot time. | The breakdown gives that time. |
 
-The [measured errors](../../docs/deadline-and-bill.md#the-forecast) are from one run of each case. `BillRatioTest` still holds the simulated ones within 5%.
+The [measured errors](../../docs/operations/deadline-and-bill.md#the-forecast) are from one run of each case. `BillRatioTest` still holds the simulated ones within 5%.
 
 **Cost:** each forecast updates the job's breakdown. `report` has one more column.

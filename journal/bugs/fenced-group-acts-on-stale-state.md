@@ -8,6 +8,6 @@
 - **Test:** `StoreOutageTest.deniesNoJobWhileAFenceCouldBeUnnoticed`. The garbage collection has no test.
 - **Open:** The stale `stalled` (`StoreOutageTest.reportsNoJobAfterAnUnnoticedFence`). A majority that reaches neither the store nor its successor receives the same messages in a fence as in
   an outage, in which it must report `stalled`. So no reply is right in both. A notice from the successor would cover only a partial partition, and would send the cluster's token to addresses that it has
-  given up. The case needs a move to other addresses without stopping the old majority, which docs/coordinators.md requires.
+  given up. The case needs a move to other addresses without stopping the old majority, which docs/operations/coordinators.md requires.
 - **Why no fix is possible:** The test is the proof. Its job must be reported as stalled during the outage. `recover` then writes only to the store, which the leader cannot read, so no input of the leader changes.
   The reply after `recover` is therefore also the reply in an execution without it, where a refusal breaks the promise that an outage is reported as a stall. A lease would refuse in every outage that outlasts it.

@@ -59,7 +59,7 @@ class Node:
         self.generator = random.Random(f"{recorder.directory.name}-{name}")
         self.process: subprocess.Popen[bytes] | None = None
         self.process_name = ""
-        # docs/coordinators.md: if a member with a corrupt disk exits, delete its data.
+        # docs/operations/coordinators.md: if a member with a corrupt disk exits, delete its data.
         self.erases_disk_after_exit = False
         self.lock = threading.RLock()
 

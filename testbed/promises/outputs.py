@@ -1,4 +1,4 @@
-"""Reads job outputs as a user would, by the layout in docs/storage.md."""
+"""Reads job outputs as a user would, by the layout in docs/reference/storage.md."""
 
 import hashlib
 import json

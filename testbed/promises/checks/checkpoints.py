@@ -207,7 +207,7 @@ def get_corruption_time(timeline: Timeline, job: Job, stage: int) -> float:
 
 
 def is_sample_input(job: Job, stage: int) -> bool:
-    """docs/resume.md: a reused stage that is no output can have a sample, which needs its inputs."""
+    """docs/guide/resume.md: a reused stage that is no output can have a sample, which needs its inputs."""
     return job.find_record("reused", stage) is not None and any(
         job.find_record("reused", consumer) and job.list_consumers(consumer)
         for consumer in job.list_consumers(stage)

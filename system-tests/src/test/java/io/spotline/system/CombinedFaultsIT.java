@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * The nightly pipeline under the {@code crash} trace, with a misconfigured worker in the fleet and
- * a job whose task crashes its JVM. docs/testing.md has the properties for a larger run.
+ * a job whose task crashes its JVM. docs/internals/testing.md has the properties for a larger run.
  */
 class CombinedFaultsIT extends WorkerFaultFixture {
     private static final Scale SCALE =

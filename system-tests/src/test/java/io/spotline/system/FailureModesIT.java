@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The rows of docs/failure-modes.md that {@link RecoveryIT} does not cover. */
+/** The rows of docs/reference/failure-modes.md that {@link RecoveryIT} does not cover. */
 class FailureModesIT {
     @TempDir private Path directory;
     private String testName;

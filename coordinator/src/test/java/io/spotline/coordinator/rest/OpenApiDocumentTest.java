@@ -18,14 +18,14 @@ class OpenApiDocumentTest {
                 Files.writeString(
                         Path.of("target/openapi.json"), OpenApiDocument.formatDocument(routes));
 
-        assertThat(Path.of("../docs/openapi.json"))
-                .as("copy coordinator/target/openapi.json to docs/")
+        assertThat(Path.of("../docs/reference/openapi.json"))
+                .as("copy coordinator/target/openapi.json to docs/reference/")
                 .hasSameTextualContentAs(generated);
     }
 
     @Test
     void findsEveryRouteInManual() throws IOException {
-        assertThat(Files.readString(Path.of("../docs/rest-api.md")))
+        assertThat(Files.readString(Path.of("../docs/reference/rest-api.md")))
                 .contains(
                         routes.stream().map(route -> route.method() + " " + route.path()).toList());
     }

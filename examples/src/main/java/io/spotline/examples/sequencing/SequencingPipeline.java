@@ -22,7 +22,7 @@ import java.util.Objects;
 
 /**
  * From a sample sheet to a BAM file per sample, a VCF file of the cohort and a Parquet QC table,
- * with bwa, samtools and bcftools. docs/sequencing-pipeline.md describes the arguments.
+ * with bwa, samtools and bcftools. docs/guide/sequencing-pipeline.md describes the arguments.
  */
 public final class SequencingPipeline implements Job {
     // bcftools merge refuses a single file.

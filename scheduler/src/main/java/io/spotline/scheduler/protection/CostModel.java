@@ -15,7 +15,7 @@ import java.util.function.ToDoubleFunction;
 /**
  * Expected costs of losing and of protecting a stage, in seconds of the whole fleet. Worker time is
  * billed whether it is used or not, so this one unit stands for both the wall time and the bill.
- * docs/cost-model.md derives the formulas.
+ * docs/internals/cost-model.md derives the formulas.
  */
 record CostModel(
         PolicyParameters parameters,

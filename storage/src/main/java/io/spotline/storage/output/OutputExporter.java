@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a committed S3 output to plain keys, inside the store. Repeating an export continues it,
- * and any number of processes may run the same one at once. docs/storage.md describes the protocol.
+ * and any number of processes may run the same one at once. docs/reference/storage.md describes the
+ * protocol.
  */
 public final class OutputExporter {
     public static final String SUCCESS_MARKER_NAME = "_SUCCESS";

@@ -23,7 +23,10 @@ public record NetworkProfile(
     public static final NetworkProfile DATACENTER =
             new NetworkProfile(1.25e9, 0.5e9, 2.5e-9, 2.5e-9, 50e-6, 2e-3, 1);
 
-    /** The test fleet of docs/scale.md: unequal VMs whose tunnels run on the workers' cores. */
+    /**
+     * The test fleet of docs/reference/scale.md: unequal VMs whose tunnels run on the workers'
+     * cores.
+     */
     public static final NetworkProfile OVERLAY =
             new NetworkProfile(150e6, 20e6, 20e-9, 20e-9, 2e-3, 10e-3, 1.5);
 

@@ -21,7 +21,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
-/** The S3-compatible stand-in for an object store. docs/storage.md lists what it supports. */
+/**
+ * The S3-compatible stand-in for an object store. docs/reference/storage.md lists what it supports.
+ */
 public final class StoreServer implements AutoCloseable {
     static final String REGION = "us-east-1";
 
