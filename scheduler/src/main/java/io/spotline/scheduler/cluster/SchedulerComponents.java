@@ -2,6 +2,7 @@ package io.spotline.scheduler.cluster;
 
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.accounting.Accountant;
+import io.spotline.scheduler.accounting.ComputeReconciler;
 import io.spotline.scheduler.accounting.Forecaster;
 import io.spotline.scheduler.disk.DiskArbiter;
 import io.spotline.scheduler.disk.DiskReclaimer;
@@ -39,6 +40,7 @@ import io.spotline.scheduler.membership.WorkerEvents;
 import io.spotline.scheduler.membership.WorkerLifecycle;
 import io.spotline.scheduler.model.ExpectedWorkers;
 import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outages;
 import io.spotline.scheduler.model.Outbox;
@@ -62,10 +64,14 @@ import io.spotline.scheduler.transfer.CopyPlacement;
 import io.spotline.scheduler.transfer.InheritedStoreCopies;
 import io.spotline.scheduler.transfer.Replicator;
 import io.spotline.scheduler.transfer.StoreCopier;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Creates and connects the components to which a {@link ClusterScheduler} routes its events. */
 final class SchedulerComponents {
+    final Map<Long, JobRun> jobsById = new LinkedHashMap<>();
+    final Outbox outbox;
     final Fleet fleet;
     final Outages outages;
     final ExpectedWorkers expectedWorkers;
@@ -75,6 +81,7 @@ final class SchedulerComponents {
     final CopyCostEstimator copyCosts;
     final LocationPublisher locations;
     final TimeLedger ledger;
+    final ComputeReconciler compute;
     final Attempts attempts;
     final Accountant accountant;
     final Forecaster forecaster;
@@ -116,7 +123,11 @@ final class SchedulerComponents {
     final FleetController controller;
     final FleetSizer sizer;
 
-    SchedulerComponents(SchedulerConfig config, Map<Long, JobRun> jobsById, Outbox outbox) {
+    /** In the order of their notification. */
+    final List<JobListener> jobListeners;
+
+    SchedulerComponents(SchedulerConfig config) {
+        outbox = new Outbox(config.leaderEpoch(), config.idCounterSeed());
         fleet = new Fleet(config.slotSampleFactor());
         outages = new Outages(config.minWorkerCount(), fleet);
         expectedWorkers = new ExpectedWorkers(config.autoscaling().workerStartupTime(), outbox);
@@ -125,6 +136,7 @@ final class SchedulerComponents {
         locations = new LocationPublisher(outbox);
         sideFiles = new SideFileTracker(fleet, outbox);
         ledger = new TimeLedger(fleet, outbox);
+        compute = new ComputeReconciler(jobsById, ledger, outbox);
         attempts = new Attempts(fleet, lineage, locations, ledger, outbox);
 
         accountant = new Accountant(jobsById.values(), fleet, outbox);
@@ -133,7 +145,7 @@ final class SchedulerComponents {
 
         CopyPlacement placement = new CopyPlacement(fleet, estimator, accountant);
         copyBatcher = new CopyBatcher(fleet, outbox);
-        replicator = new Replicator(placement, copyBatcher, copyCosts, outbox);
+        replicator = new Replicator(fleet, placement, copyBatcher, copyCosts, outbox);
         checkpoints =
                 new CheckpointTransfers(fleet, lineage, attempts, replicator, bandwidth, outbox);
 
@@ -261,5 +273,24 @@ final class SchedulerComponents {
         sizer =
                 new FleetSizer(
                         config, jobsById, fleet, retirement, controller, expectedWorkers, outbox);
+        jobListeners =
+                List.of(
+                        shardRepairer,
+                        locations,
+                        replicator,
+                        checkpoints,
+                        dispatcher,
+                        divisions,
+                        verifier,
+                        repeater,
+                        reuser,
+                        cacher,
+                        ledger,
+                        health);
+    }
+
+    void updateStall(JobRun job) {
+        stalls.updateStallReason(job);
+        ledger.updateStall(job);
     }
 }

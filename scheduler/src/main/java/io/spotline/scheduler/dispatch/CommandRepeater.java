@@ -5,6 +5,7 @@ import io.spotline.scheduler.accounting.StageAdvice;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.model.Attempt;
 import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
@@ -25,7 +26,7 @@ import java.util.Set;
  * differ. A tool that writes a date is otherwise found only by a rebuild, which fails the job. The
  * second result is never used, and nothing waits for it.
  */
-public final class CommandRepeater {
+public final class CommandRepeater implements JobListener {
     /** Long enough for a time in seconds to change. */
     private static final long DELAY_MICROS = 2_000_000;
 
@@ -149,6 +150,7 @@ public final class CommandRepeater {
         }
     }
 
+    @Override
     public void removeJob(JobRun job) {
         dueMicrosByStage.keySet().removeIf(stage -> stage.job == job);
         repeatedCommands.removeIf(key -> key.job == job);

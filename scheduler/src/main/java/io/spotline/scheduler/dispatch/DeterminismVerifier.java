@@ -5,6 +5,7 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.TaskSucceeded;
 import io.spotline.scheduler.accounting.StageAdvice;
 import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
@@ -25,7 +26,7 @@ import java.util.function.Predicate;
  * Accepts a task's result only after a second, equal one: for every task with {@code
  * verify_determinism}, and for a sample of a stage whose captured values could not be compared.
  */
-public final class DeterminismVerifier {
+public final class DeterminismVerifier implements JobListener {
     private static final int SAMPLED_TASK_COUNT = 2;
 
     private record FirstRun(WorkerState worker, TaskSucceeded result) {}
@@ -191,6 +192,7 @@ public final class DeterminismVerifier {
         return !firstRunsByTask.isEmpty() && firstRunsByTask.containsKey(task);
     }
 
+    @Override
     public void removeJob(JobRun job) {
         firstRunsByTask.keySet().removeIf(task -> task.stage.job == job);
         samplesByStage.keySet().removeIf(stage -> stage.job == job);

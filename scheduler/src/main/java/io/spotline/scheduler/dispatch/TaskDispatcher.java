@@ -2,6 +2,7 @@ package io.spotline.scheduler.dispatch;
 
 import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.StageRun;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Leases runnable tasks to workers: fairly among the jobs of one priority, and by urgency within a
  * job.
  */
-public final class TaskDispatcher {
+public final class TaskDispatcher implements JobListener {
     /** Workers whose disks are this full get tasks only if all candidates are. */
     static final double FULL_DISK_FRACTION = 0.9;
 
@@ -56,6 +57,7 @@ public final class TaskDispatcher {
         this.outbox = outbox;
     }
 
+    @Override
     public void removeJob(JobRun job) {
         localTasksByStage.keySet().removeIf(stage -> stage.job == job);
     }

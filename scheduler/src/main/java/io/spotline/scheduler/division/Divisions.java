@@ -11,6 +11,7 @@ import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.model.Attempt;
 import io.spotline.scheduler.model.Division;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
@@ -33,7 +34,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks the ranges and pieces of divided tasks, and sends each head its pieces. */
-public final class Divisions {
+public final class Divisions implements JobListener {
     /** The remaining time of an attempt is at most the larger of these multiples. */
     private static final double MAX_MEAN_FACTOR = 2;
 
@@ -477,6 +478,7 @@ public final class Divisions {
         }
     }
 
+    @Override
     public void removeJob(JobRun job) {
         // A queued update would discard pieces that the workers' totals no longer include.
         dividedTasks.stream()

@@ -10,6 +10,7 @@ import io.spotline.scheduler.model.CheckpointState;
 import io.spotline.scheduler.model.Codeword;
 import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.GridRow;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
@@ -37,7 +38,7 @@ import java.util.stream.Stream;
  * Gives each file of a striped stage that is in use one holder, and each of its shards to the relay
  * of its cell. A holder sends the missing shards, and a file without a holder is decoded first.
  */
-public final class ShardRepairer {
+public final class ShardRepairer implements JobListener {
     private static final int MAX_DECODINGS_PER_WORKER = 2;
 
     /** After that, a file's missing shards wait for another change of its row's relays. */
@@ -360,6 +361,7 @@ public final class ShardRepairer {
         removeDecodings(decoding -> decoding.worker() == worker);
     }
 
+    @Override
     public void removeJob(JobRun job) {
         removeDecodings(decoding -> decoding.codeword().row.grid.stage.job == job);
         deferredFiles.removeIf(file -> file.stage.job == job);

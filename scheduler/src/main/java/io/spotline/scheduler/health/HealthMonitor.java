@@ -8,6 +8,7 @@ import io.spotline.scheduler.health.LinkFailures.Outlier;
 import io.spotline.scheduler.health.SpeedComparison.SlowWorker;
 import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.WorkerFailures;
@@ -31,7 +32,7 @@ import java.util.SequencedMap;
  *
  * <p>See journal/worker-health.md.
  */
-public final class HealthMonitor {
+public final class HealthMonitor implements JobListener {
     /** Each further quarantine of a worker lasts twice as long, so a lasting fault costs little. */
     private static final long QUARANTINE_MICROS = 30_000_000;
 
@@ -188,6 +189,7 @@ public final class HealthMonitor {
     }
 
     /** Names the workers that are quarantined at the start of {@code job}. */
+    @Override
     public void addJob(JobRun job) {
         verdictsByWorker.forEach(
                 (worker, verdict) -> announceQuarantine(job, worker, verdict.reason()));

@@ -9,6 +9,7 @@ import io.spotline.scheduler.ledger.AttemptRecord.Kind;
 import io.spotline.scheduler.ledger.AttemptRecord.Outcome;
 import io.spotline.scheduler.model.Attempt;
 import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.StageRun;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A job's totals are replicated in its counters, and each completed stage in its history. The
  * list of all attempts is soft state of one leader.
  */
-public final class TimeLedger {
+public final class TimeLedger implements JobListener {
     /** An attempt takes about 200 bytes. */
     private static final int MAX_LOGGED_ATTEMPT_COUNT = 300_000;
 
@@ -83,6 +84,7 @@ public final class TimeLedger {
         }
     }
 
+    @Override
     public void addJob(JobRun job) {
         JobAccount account = new JobAccount(job, meter);
         accountsByJob.put(job, account);
@@ -91,6 +93,7 @@ public final class TimeLedger {
         }
     }
 
+    @Override
     public void removeJob(JobRun job) {
         accountsByJob.remove(job);
     }

@@ -3,6 +3,7 @@ package io.spotline.scheduler.lineage;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.scheduler.model.GridRow;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Second holders that the table lacks, and the holders of striped files, follow in batches, and
  * further copies cause no traffic.
  */
-public final class LocationPublisher {
+public final class LocationPublisher implements JobListener {
     /** Limits the deltas that only add second holders to 200 messages per second and stage. */
     public static final long COPY_DELAY_MICROS_PER_SUBSCRIBER = 5000;
 
@@ -140,6 +141,7 @@ public final class LocationPublisher {
                 .forEach(subscription -> subscription.subscribers.remove(worker));
     }
 
+    @Override
     public void removeJob(JobRun job) {
         subscriptionsByStage.keySet().removeIf(stage -> stage.job == job);
         pendingByStage.keySet().removeIf(stage -> stage.job == job);

@@ -6,6 +6,7 @@ import io.spotline.protocol.message.StageResult;
 import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.model.BranchRun;
 import io.spotline.scheduler.model.CheckpointState;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
  * Gives a job the branches of its cache as completed ones, and has its other branches saved. As
  * with any reused stage, an object that is absent or damaged is rebuilt, and must have its digest.
  */
-public final class BranchCacher {
+public final class BranchCacher implements JobListener {
     /** Bounds the time of a scheduling pass. */
     private static final int MAX_UPLOADING_BRANCH_COUNT = 64;
 
@@ -170,7 +171,13 @@ public final class BranchCacher {
         return entry.build();
     }
 
+    @Override
+    public void addJob(JobRun job) {
+        adoptBranches(job);
+    }
+
     /** Discards the entries of which the job has found an object absent or damaged. */
+    @Override
     public void removeJob(JobRun job) {
         uploadDeadlineMicrosByJob.remove(job);
         job.cache

@@ -13,6 +13,7 @@ import io.spotline.protocol.message.StageReuse;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.model.ExpectedWorkers;
 import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outages;
 import io.spotline.scheduler.model.Outbox;
@@ -34,7 +35,7 @@ import java.util.Set;
  * and checks their samples. From then on they are ordinary stages: a file that is absent is
  * restored or rebuilt, and must have its digest.
  */
-public final class StageReuser {
+public final class StageReuser implements JobListener {
     /** After the first worker's reply, the others are awaited for this long. */
     private static final long REPLY_TIMEOUT_MICROS = 10_000_000;
 
@@ -78,6 +79,7 @@ public final class StageReuser {
         this.outbox = outbox;
     }
 
+    @Override
     public void addJob(JobRun job) {
         if (job.reuse.isAwaitingDependencies) {
             job.reuse.isAwaitingFiles = true;
@@ -240,6 +242,7 @@ public final class StageReuser {
         }
     }
 
+    @Override
     public void removeJob(JobRun job) {
         dependencies.removeJob(job);
         checksByJob.remove(job);

@@ -13,6 +13,7 @@ import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.model.CheckpointState;
 import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
@@ -34,7 +35,7 @@ import java.util.stream.Stream;
  * uploads run at full speed, so that a revocation wastes little, and they yield to restores, input
  * and output, which block progress. So do the results of nondeterministic stages, which go first.
  */
-public final class CheckpointTransfers {
+public final class CheckpointTransfers implements JobListener {
     private static final int YIELDING_UPLOAD_COUNT = 2;
     private static final int MIN_UPLOAD_COUNT = 4;
     private static final int MAX_UPLOAD_COUNT = 32;
@@ -326,6 +327,7 @@ public final class CheckpointTransfers {
         removeTransfers(transfer -> transfer.worker() == worker);
     }
 
+    @Override
     public void removeJob(JobRun job) {
         removeTransfers(transfer -> transfer.partition().stage.job == job);
         unsavedPartitions.removeIf(partition -> partition.stage.job == job);

@@ -5,7 +5,9 @@ import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.model.CopyEndpoint;
 import io.spotline.scheduler.model.CopyEndpoint.ActiveCopy;
 import io.spotline.scheduler.model.CopyEndpoint.PlannedCopy;
+import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.ImmutableLists;
+import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
@@ -13,7 +15,6 @@ import io.spotline.scheduler.model.Piece;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * at a time, those at greatest risk first. A copy whose holders are all busy waits for one of them,
  * while its destination continues with other copies.
  */
-public final class Replicator {
+public final class Replicator implements JobListener {
     private static final int MAX_RETRY_COUNT = 2000;
     private static final int MAX_UPLOAD_HOLDER_COUNT = 4;
     private static final int MIN_ACTIVE_COPIES = 2;
@@ -46,6 +47,7 @@ public final class Replicator {
 
     private final Set<WorkerState> freedSources = new LinkedHashSet<>();
 
+    private final Fleet fleet;
     private final CopyPlacement placement;
     private final CopyBatcher batcher;
     private final CopyCostEstimator copyCosts;
@@ -54,10 +56,12 @@ public final class Replicator {
     private long backlogBytes;
 
     public Replicator(
+            Fleet fleet,
             CopyPlacement placement,
             CopyBatcher batcher,
             CopyCostEstimator copyCosts,
             Outbox outbox) {
+        this.fleet = fleet;
         this.copyCosts = copyCosts;
         this.placement = placement;
         this.batcher = batcher;
@@ -285,10 +289,11 @@ public final class Replicator {
     }
 
     /** Workers end the transfers of an ended job without reporting them. */
-    public void removeJob(JobRun job, Collection<WorkerState> workers) {
+    @Override
+    public void removeJob(JobRun job) {
         job.stages.forEach(placement::removeStage);
         deferredPartitions.removeIf(partition -> partition.stage.job == job);
-        for (WorkerState worker : workers) {
+        for (WorkerState worker : fleet.getWorkers()) {
             Predicate<PlannedCopy> isOfJob = copy -> copy.partition().stage.job == job;
             for (var copies : List.of(worker.copies.queue, worker.copies.waitingCopies)) {
                 copies.stream()

@@ -46,6 +46,7 @@ public final class CatalogFixture {
                         new Accountant(List.of(), fleet, outbox));
         Replicator replicator =
                 new Replicator(
+                        fleet,
                         placement,
                         new CopyBatcher(fleet, outbox),
                         new CopyCostEstimator(fleet),

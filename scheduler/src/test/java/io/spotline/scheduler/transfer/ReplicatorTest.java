@@ -27,6 +27,7 @@ class ReplicatorTest {
     private final Outbox outbox = new Outbox(1);
     private final Replicator replicator =
             new Replicator(
+                    fleet,
                     new CopyPlacement(
                             fleet,
                             new RevocationEstimator(fleet),
@@ -111,7 +112,7 @@ class ReplicatorTest {
     @Test
     void dropsWaitingCopiesOfAnEndedJob() {
         startCopies(2, true);
-        replicator.removeJob(stage.job, workers);
+        replicator.removeJob(stage.job);
 
         assertThat(replicator.getBacklogBytes()).isZero();
         assertThat(source.copies.outgoingQueue).isEmpty();
