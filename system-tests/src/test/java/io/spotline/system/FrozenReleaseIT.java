@@ -113,6 +113,11 @@ class FrozenReleaseIT {
                                                         stage.getCheckpointState().equals("saved")))
                         .isEqualTo(isRestarted);
             }
+            // A restarted job reads its input, whose ETag only editSubmissions can pin.
+            if (release == Release.V0_4_0) {
+                cluster.startWorkers();
+                checkContinuedJobs(cluster, release.stoppedStageIndexes);
+            }
             // Self-repair would replace unreadable Raft storage, under a new group epoch.
             assertThat(cluster.getStoreDirectory("groups/1")).doesNotExist();
         }
@@ -131,15 +136,7 @@ class FrozenReleaseIT {
             assertThat(awaitFrozenOutput(cluster, "stopped-early").getRestoredPartitionCount() == 0)
                     .as("whether the job has restarted")
                     .isEqualTo(release != Release.V0_4_0);
-            for (var stopped : continuedStageIndexes.entrySet()) {
-                JobReport report = awaitFrozenOutput(cluster, stopped.getKey());
-                List<StageReport> stages = report.getStagesList();
-                assertThat(report.getRestoredPartitionCount()).isPositive();
-                assertThat(report.getCorruptPartitionCount()).isZero();
-                assertThat(stages.subList(0, stopped.getValue()))
-                        .allMatch(stage -> stage.getRebuiltTaskCount() == 0);
-                checkRebuilt(stages.get(stopped.getValue()));
-            }
+            checkContinuedJobs(cluster, continuedStageIndexes);
         }
     }
 
@@ -213,6 +210,19 @@ class FrozenReleaseIT {
             }
         } finally {
             launcher.checkCommand("cluster", "down", "--delete");
+        }
+    }
+
+    private void checkContinuedJobs(FrozenCluster cluster, Map<String, Integer> stoppedStageIndexes)
+            throws Exception {
+        for (var stopped : stoppedStageIndexes.entrySet()) {
+            JobReport report = awaitFrozenOutput(cluster, stopped.getKey());
+            List<StageReport> stages = report.getStagesList();
+            assertThat(report.getRestoredPartitionCount()).isPositive();
+            assertThat(report.getCorruptPartitionCount()).isZero();
+            assertThat(stages.subList(0, stopped.getValue()))
+                    .allMatch(stage -> stage.getRebuiltTaskCount() == 0);
+            checkRebuilt(stages.get(stopped.getValue()));
         }
     }
 

@@ -8,8 +8,11 @@ import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -31,10 +34,17 @@ class FrozenRetentionIT {
         }
     }
 
-    @Test
-    void opensRetainedDataTaskLogsAndRuns(@TempDir Path directory) throws Exception {
-        FrozenCluster.extractFixtures("0.4.0", directory);
+    @ParameterizedTest
+    @ValueSource(strings = {"0.3.0", "0.4.0"})
+    void opensRetainedDataTaskLogsAndRuns(String version, @TempDir Path directory)
+            throws Exception {
+        FrozenCluster.extractFixtures(version, directory);
         try (FrozenCluster cluster = new FrozenCluster(directory)) {
+            if (version.equals("0.3.0")) {
+                // A restart would discard the runs.
+                cluster.editSubmissions(Set.of("stopped-runs"));
+                cluster.recoverGroup();
+            }
             cluster.startCoordinator();
 
             String jobId = FrozenReleaseIT.findJob(cluster, "completed").getJobId();

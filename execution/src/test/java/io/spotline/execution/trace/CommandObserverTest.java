@@ -265,13 +265,19 @@ class CommandObserverTest {
         assertThat(scripts.traceScript(script).dependencies().getUnprovenReason()).contains(reason);
     }
 
-    @Test
-    void recordsThousandsOfFilesAndHugeOnes() throws Exception {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "echo 1 >>huge",
+                "echo 1 1<>huge",
+                "touch -r huge time; echo 1 1<>huge; touch -r time huge"
+            })
+    void recordsThousandsOfFilesAndHugeOnes(String change) throws Exception {
         scripts.changeFiles("cd logs; seq 3000 | xargs touch; truncate -s 2T ../huge");
         Trace trace = scripts.traceScript("cat ~/logs/*; head -c1 ~/huge");
         assertThat(scripts.findDifference(trace)).isEmpty();
 
-        scripts.changeFiles("echo 1 >>huge");
+        scripts.changeFiles(change);
 
         assertThat(scripts.findDifference(trace)).contains("huge");
     }
