@@ -169,3 +169,11 @@ An independent reviewer (a model), who wrote none of these changes, compared the
 Later, `BranchesIT.reusesUnchangedBranchesOfCache` failed once under load: a job with only hits had `recomputed_seconds` of 0.002 instead of 0. That figure includes
 duplicate attempts of the shared and cohort stages, which depend on timing. The job's log showed no damaged object and no rebuild, so a duplicate is the probable cause.
 The test now requires that no partition and no task of a branch is rebuilt. It no longer notices a failed or duplicate attempt.
+
+These have been repaired since:
+
+| Test | Repair |
+| --- | --- |
+| `FrozenReleaseIT` | The jobs of 0.4.0 finish from Raft storage and their checkpoints, with the earlier assertions. Those of older releases restart, so they finish only from the decision log, in which the test can pin the extracted input. |
+| `FrozenRetentionIT` | It opens the data of 0.3.0 and of 0.4.0. |
+| The scanner's cases | `CommandObserverTest` edits a huge file in place, also with a restored time. `DependencyStoreTest` has two versions of a file in one stage, and a damaged record. [Absent paths](command-tracing.md) are stored as text by design. |

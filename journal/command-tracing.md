@@ -97,4 +97,14 @@ The rule "a file that is only written is no dependency" was wrong in two ways, a
 
 Open: `cp -p`, `gzip -c FILE`, `tar` and Python's `open(max(files, key=getmtime))` use the modification time of a file that they also read. Their system calls equal those of
 programs that ignore that field of the same result, so no tracer separates them. Recording the time of every file that is read would end reuse on
-workers that install their tools at boot. Recording it only for files outside the system's and the environments' directories has not been tried.
+workers that install their tools at boot. No list of directories helps either:
+
+| Rule | Why not |
+| --- | --- |
+| Record the time outside the system's and the environments' directories | `python3 /data/count.py` after a clone at boot and `gzip -c /data/count.py` after a `touch` make the same calls on the same path, with the same content and another time. The first must be reused, since every night has new workers. |
+| Compare the time only if the inode is the same | It notices `touch`, but not a replacement by a copy. Each machine would also have a record of its own, so a check would read 800 of them. |
+| Return a fixed time to the command | Tracing must not change a result. |
+
+So a file counts by its content, and the guarantees state the assumption. A time that differs between workers makes the command nondeterministic anyway, which a rebuild or the repeated batch reports.
+
+An absent path is stored as text, unlike one that a Java library tests. `explain` names the program that has appeared on the `PATH`, and a command must use a secret as a path outside its working directory to store it.

@@ -31,5 +31,7 @@ Regions of less than 5 million positions are read by one task per file, because 
 
 ## Open
 
-- An edit that keeps the size of every compressed block can go unnoticed.
+- An edit that keeps the size of every compressed block can go unnoticed, and no reader of a region can notice it. An index holds no checksum of its file.
+  Two files that differ only in a block that the index excludes give the same bytes for every request, and the edit may have moved a record of that block into the region.
+  Reading every block is the scan that the index avoids. The guarantees state the assumption.
 - A file in an output's manifest is read whole once, because its checksum covers the whole file.

@@ -169,6 +169,14 @@ public final class PeerDownloader {
                     public void handleFailure() {
                         result.completeExceptionally(new IOException("the connection failed"));
                     }
+
+                    // Other neighbors deliver a late chunk of side files. A repetition through a
+                    // forwarder would add load to a full link, and report that link as broken.
+                    @Override
+                    public boolean tryAbandonRequest() {
+                        return request.getKind() == ReadKind.READ_KIND_CHUNK
+                                || request.getKind() == ReadKind.READ_KIND_CHUNK_OFFER;
+                    }
                 };
         loop.postAction(() -> client.sendRequest(peer, request, handler));
         try {
