@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -48,6 +49,25 @@ def digest_outputs(output_directory: Path) -> Digests:
     return digests
 
 
+def sum_shuffled_bytes(stages: list[dict[str, Any]]) -> float:
+    """Return the stored bytes that all stages read through a shuffle."""
+    return sum(
+        float(stages[edge["stage_index"]]["stored_bytes"])
+        for stage in stages
+        for edge in stage["inputs"]
+        if edge["kind"] == "shuffle"
+    )
+
+
+def read_tree_cpu_seconds(pid: int) -> float:
+    """Return the user and system time of a process and its descendants, ended ones included."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK") + sum(
+        read_tree_cpu_seconds(int(child)) for child in children
+    )
+
+
 def create_run(report_path: Path, output_directory: Path | str) -> Run:
     """Keep the report's totals, and digest the output unless it is a URI."""
     if not report_path.exists() or report_path.stat().st_size == 0:
@@ -60,6 +80,7 @@ def create_run(report_path: Path, output_directory: Path | str) -> Run:
     details = {
         name: value for name, value in report.items() if not isinstance(value, list)
     }
+    details["shuffled_bytes"] = sum_shuffled_bytes(report.get("stages", []))
     digests = (
         digest_outputs(output_directory)
         if state == "completed" and isinstance(output_directory, Path)
@@ -83,6 +104,13 @@ class SpotlineCluster:
 
     def get_cluster_option(self) -> str:
         return f"--cluster={self.data_directory / 'cluster'}"
+
+    def read_worker_cpu_seconds(self) -> float:
+        pid_files = (self.data_directory / "cluster" / "pids").glob("worker*")
+        return sum(
+            read_tree_cpu_seconds(int(file.read_text().split()[0]))
+            for file in pid_files
+        )
 
     def run_job(
         self, class_name: str, input_directory: Path, row_count: int = 0
