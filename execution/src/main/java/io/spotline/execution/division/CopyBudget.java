@@ -23,6 +23,7 @@ final class CopyBudget {
 
     private final RepeatedValues repeatedValues =
             new RepeatedValues(MIN_LARGE_BYTES, MIN_LIST_BYTES);
+    private final HeapSizes.Estimator estimator;
     private long freeBytes;
     private int remainingUnhashedCount;
 
@@ -31,13 +32,14 @@ final class CopyBudget {
     private long distinctBytes;
 
     /** The first {@code freeBytes} of records that count are copied even if they are all equal. */
-    CopyBudget(long freeBytes) {
+    CopyBudget(Class<?> type, long freeBytes) {
+        estimator = HeapSizes.getEstimator(type);
         this.freeBytes = freeBytes;
     }
 
-    static CopyBudget createBudget(TaskContext task) {
+    static CopyBudget createBudget(TaskContext task, Class<?> type) {
         return new CopyBudget(
-                FREE_STAGE_BYTES / Math.max(1, task.getTask().getLayout().getTaskCount()));
+                type, FREE_STAGE_BYTES / Math.max(1, task.getTask().getLayout().getTaskCount()));
     }
 
     /** Returns whether the task's next record, {@code record}, is copied. */
@@ -45,10 +47,11 @@ final class CopyBudget {
         if (isExhausted()) {
             return false;
         }
-        long byteCount = HeapSizes.extrapolateBytes(record);
-        if (byteCount < MIN_LIST_BYTES) {
-            return true;
-        }
+        long byteCount = estimator.estimateBytes(record, /* samplesLists= */ true);
+        return byteCount < MIN_LIST_BYTES || admitLargeRecord(record, byteCount);
+    }
+
+    private boolean admitLargeRecord(Object record, long byteCount) {
         freeBytes -= byteCount;
         if (freeBytes < 0) {
             long repeatedByteCount = estimateRepeatedBytes(record, byteCount);

@@ -24,7 +24,7 @@ public final class CutOperator<T> extends Operator<T> {
 
     public CutOperator(TaskContext task, Class<T> type, Operator<T> output) {
         this.task = task;
-        budget = CopyBudget.createBudget(task);
+        budget = CopyBudget.createBudget(task, type);
         copier = DeepCopiers.getCopier(type);
         this.output = output;
     }

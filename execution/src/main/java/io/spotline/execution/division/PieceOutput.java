@@ -28,7 +28,7 @@ public final class PieceOutput<T> extends Operator<T> {
         this.task = task;
         this.environment = environment;
         codec = new PieceCodec<>(type);
-        budget = CopyBudget.createBudget(task);
+        budget = CopyBudget.createBudget(task, type);
         firstPosition = task.getTask().getRange().getFirst();
         file = openFile(task);
         task.registerResource(() -> file.close());

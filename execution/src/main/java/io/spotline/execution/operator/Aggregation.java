@@ -122,13 +122,15 @@ public final class Aggregation<K, T, P, R> {
     /** The fold retains the result of {@code merge}, which may reuse its arrays and lists. */
     @SuppressWarnings("ReferenceEquality") // The fold already owns the arguments.
     private static <P> Fold<P, P> createCopyingMerge(Class<P> type, BinaryOperator<P> merge) {
-        return new Fold.Merge<>(
-                (left, right) -> {
-                    P result = merge.apply(left, right);
-                    return result == left || result == right
-                            ? result
-                            : Copiers.getCopier(type).apply(result);
-                });
+        return Copiers.isImmutable(type)
+                ? new Fold.Merge<>(merge)
+                : new Fold.Merge<>(
+                        (left, right) -> {
+                            P result = merge.apply(left, right);
+                            return result == left || result == right
+                                    ? result
+                                    : Copiers.getCopier(type).apply(result);
+                        });
     }
 
     private static <K, T> Aggregation<K, T, T, T> defineRecordFold(

@@ -54,6 +54,11 @@ public final class PartitionOutput<T> extends Operator<T> {
     }
 
     @Override
+    public boolean passesRecordsToJobCode() {
+        return collectors.stream().anyMatch(Summaries.Collector::samplesKeys);
+    }
+
+    @Override
     public void finishInput() {
         flushBuffer(0);
         for (Summaries.Collector<T> collector : collectors) {

@@ -70,6 +70,11 @@ public final class ShuffleOutputs {
                         new SplittableRandom(context.task().getPartitionIndex()).nextLong();
 
                 @Override
+                public boolean passesRecordsToJobCode() {
+                    return false;
+                }
+
+                @Override
                 public void emit(T record) {
                     context.task().recordActivity();
                     try {

@@ -49,6 +49,10 @@ public final class Summaries {
             this.maxSampleCount = 2 * Math.clamp(TARGET_STAGE_SAMPLE_COUNT / 2 / taskCount, 8, 512);
         }
 
+        boolean samplesKeys() {
+            return definition.sortKey() != null;
+        }
+
         void offerRecord(long recordIndex, T record) {
             if ((recordIndex & interval - 1) != 0 || definition.sortKey() == null) {
                 return;

@@ -123,10 +123,10 @@ record PlannedStage(
         if (range == null || isHead) {
             chain.addOutput();
             chain.addOperators(plan.cutIndex(), operators.size());
-            if (task.getPlanVersion() >= CutOperator.MIN_PLAN_VERSION) {
-                chain.addLink(
-                        chain.currentName,
-                        new CutOperator<>(task, cutType, chain.links.getFirst().operator));
+            Operator<Object> behindCut = chain.links.getFirst().operator;
+            if (task.getPlanVersion() >= CutOperator.MIN_PLAN_VERSION
+                    && behindCut.passesRecordsToJobCode()) {
+                chain.addLink(chain.currentName, new CutOperator<>(task, cutType, behindCut));
             }
         } else {
             CutOperator.checkPlanVersion(task);

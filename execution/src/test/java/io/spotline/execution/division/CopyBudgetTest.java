@@ -73,7 +73,7 @@ class CopyBudgetTest {
     }
 
     private static long countCopies(IntFunction<?> createRow) {
-        CopyBudget budget = new CopyBudget(FREE_BYTES);
+        CopyBudget budget = new CopyBudget(createRow.apply(0).getClass(), FREE_BYTES);
         return IntStream.range(0, ROW_COUNT)
                 .mapToObj(createRow)
                 .filter(budget::admitRecord)

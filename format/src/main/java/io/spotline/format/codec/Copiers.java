@@ -1,10 +1,10 @@
 package io.spotline.format.codec;
 
+import static io.spotline.format.codec.HiddenClassBuilder.findMethod;
 import static java.lang.invoke.MethodType.methodType;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.reflect.UndeclaredThrowableException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -38,6 +38,11 @@ public final class Copiers {
         return copier.equals(IDENTITY);
     }
 
+    /** Returns whether values of {@code type} need no copy. Generates no code. */
+    public static boolean isImmutable(Class<?> type) {
+        return !isMutable(DataType.analyzeType(type));
+    }
+
     private static boolean isMutable(DataType dataType) {
         return switch (dataType) {
             case DataType.Primitive _, DataType.Text _, DataType.Value _, DataType.Enumeration _ ->
@@ -48,8 +53,12 @@ public final class Copiers {
         };
     }
 
+    @SuppressWarnings("unchecked")
     private static UnaryOperator<Object> createCopier(DataType dataType) {
-        return isMutable(dataType) ? new HandleCopier(createHandle(dataType)) : IDENTITY;
+        return isMutable(dataType)
+                ? HiddenClassBuilder.implementInterface(
+                        "Copier", UnaryOperator.class, createHandle(dataType))
+                : IDENTITY;
     }
 
     /** Returns a handle from Object to Object for the mutable {@code dataType}. */
@@ -86,18 +95,10 @@ public final class Copiers {
      * Returns a handle from Object to Object that applies {@code copy} unless the value is null.
      */
     static MethodHandle passNull(MethodHandle copy) {
-        try {
-            return MethodHandles.guardWithTest(
-                    MethodHandles.lookup()
-                            .findStatic(
-                                    Objects.class,
-                                    "isNull",
-                                    methodType(boolean.class, Object.class)),
-                    MethodHandles.identity(Object.class),
-                    copy.asType(copy.type().erase()));
-        } catch (ReflectiveOperationException exception) {
-            throw new LinkageError("Objects.isNull", exception);
-        }
+        return MethodHandles.guardWithTest(
+                findMethod(Objects.class, "isNull", boolean.class, Object.class),
+                MethodHandles.identity(Object.class),
+                copy.asType(copy.type().erase()));
     }
 
     static MethodHandle createRecordHandle(
@@ -121,19 +122,6 @@ public final class Copiers {
                         RecordCodecGenerator.findConstructor(record), 0, getters),
                 methodType(Object.class, Object.class),
                 new int[getters.length]);
-    }
-
-    private record HandleCopier(MethodHandle handle) implements UnaryOperator<Object> {
-        @Override
-        public Object apply(Object value) {
-            try {
-                return (Object) handle.invokeExact(value);
-            } catch (RuntimeException | Error exception) {
-                throw exception;
-            } catch (Throwable exception) {
-                throw new UndeclaredThrowableException(exception);
-            }
-        }
     }
 
     private record ListCopier(UnaryOperator<Object> elementCopier) {

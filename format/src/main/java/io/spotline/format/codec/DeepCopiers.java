@@ -1,14 +1,15 @@
 package io.spotline.format.codec;
 
+import static io.spotline.format.codec.HiddenClassBuilder.findMethod;
 import static java.lang.invoke.MethodType.methodType;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.reflect.UndeclaredThrowableException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -21,14 +22,16 @@ import java.util.function.UnaryOperator;
  * <p>What has no equivalent copy is returned itself: a record whose constructor throws or changes
  * its components, and a list that is not {@linkplain ListClasses#isReplaceable replaceable}.
  */
-@SuppressWarnings("UnusedMethod") // Method handles call the private methods.
 public final class DeepCopiers {
     private static final ClassValue<UnaryOperator<Object>> COPIERS =
             new ClassValue<>() {
                 @Override
+                @SuppressWarnings("unchecked")
                 protected UnaryOperator<Object> computeValue(Class<?> type) {
-                    DataType dataType = DataType.analyzeType(type);
-                    return new CheckedCopier(createCopy(dataType), createEquality(dataType));
+                    return HiddenClassBuilder.implementInterface(
+                            type.getSimpleName().replace("[]", "Array") + "DeepCopier",
+                            UnaryOperator.class,
+                            createCheckedCopy(DataType.analyzeType(type)));
                 }
             };
 
@@ -39,20 +42,28 @@ public final class DeepCopiers {
         return (UnaryOperator<T>) COPIERS.get(type);
     }
 
-    private record CheckedCopier(MethodHandle copyValue, MethodHandle hasEqualContent)
-            implements UnaryOperator<Object> {
-        @Override
-        public Object apply(Object value) {
-            try {
-                Object copy = (Object) copyValue.invokeExact(value);
-                return (boolean) hasEqualContent.invokeExact(value, copy) ? copy : value;
-            } catch (RuntimeException _) {
-                return value;
-            } catch (Error error) {
-                throw error;
-            } catch (Throwable exception) {
-                throw new UndeclaredThrowableException(exception);
-            }
+    /** Returns a handle from Object to Object: to the copy if that is equivalent. */
+    private static MethodHandle createCheckedCopy(DataType dataType) {
+        return MethodHandles.insertArguments(
+                findMethod(
+                        DeepCopiers.class,
+                        "copyIfEquivalent",
+                        Object.class,
+                        MethodHandle.class,
+                        MethodHandle.class,
+                        Object.class),
+                0,
+                createCopy(dataType),
+                createEquality(dataType));
+    }
+
+    static Object copyIfEquivalent(
+            MethodHandle copyValue, MethodHandle hasEqualContent, Object value) throws Throwable {
+        try {
+            Object copy = (Object) copyValue.invokeExact(value);
+            return (boolean) hasEqualContent.invokeExact(value, copy) ? copy : value;
+        } catch (RuntimeException _) {
+            return value;
         }
     }
 
@@ -86,8 +97,8 @@ public final class DeepCopiers {
 
     /** Returns a handle from two Objects, which can be null, to whether their content is equal. */
     private static MethodHandle createEquality(DataType dataType) {
-        MethodHandle deepEquals =
-                findMethod(Objects.class, "deepEquals", boolean.class, Object.class, Object.class);
+        MethodHandle objectEquals =
+                findMethod(Objects.class, "equals", boolean.class, Object.class, Object.class);
         MethodHandle equality =
                 switch (dataType) {
                     case DataType.Sequence(DataType element) ->
@@ -107,7 +118,15 @@ public final class DeepCopiers {
                                     boolean.class,
                                     String.class,
                                     String.class);
-                    default -> deepEquals;
+                    case DataType.PrimitiveArray(Class<?> type) ->
+                            findMethod(
+                                    Arrays.class,
+                                    "equals",
+                                    boolean.class,
+                                    type.arrayType(),
+                                    type.arrayType());
+                    case DataType.Primitive _, DataType.Enumeration _, DataType.Value _ ->
+                            objectEquals;
                 };
         return MethodHandles.guardWithTest(
                 findMethod(
@@ -116,8 +135,8 @@ public final class DeepCopiers {
                         boolean.class,
                         Object.class,
                         Object.class),
-                deepEquals,
-                equality.asType(deepEquals.type()));
+                objectEquals,
+                equality.asType(objectEquals.type()));
     }
 
     private static MethodHandle createRecordEquality(DataType.Composite record) {
@@ -148,33 +167,23 @@ public final class DeepCopiers {
                 MethodHandles.constant(boolean.class, result), 0, Object.class, Object.class);
     }
 
-    private static MethodHandle findMethod(
-            Class<?> owner, String name, Class<?> returnType, Class<?>... parameterTypes) {
-        try {
-            return MethodHandles.lookup()
-                    .findStatic(owner, name, methodType(returnType, parameterTypes));
-        } catch (ReflectiveOperationException exception) {
-            throw new LinkageError(owner.getName() + "." + name, exception);
-        }
-    }
-
-    private static String copyValue(String text) {
+    static String copyValue(String text) {
         return new String(text);
     }
 
-    private static BigDecimal copyValue(BigDecimal number) {
+    static BigDecimal copyValue(BigDecimal number) {
         return new BigDecimal(number.unscaledValue(), number.scale());
     }
 
-    private static LocalDate copyValue(LocalDate date) {
+    static LocalDate copyValue(LocalDate date) {
         return LocalDate.of(date.getYear(), date.getMonthValue(), date.getDayOfMonth());
     }
 
-    private static Instant copyValue(Instant instant) {
+    static Instant copyValue(Instant instant) {
         return Instant.ofEpochSecond(instant.getEpochSecond(), instant.getNano());
     }
 
-    private static List<?> copyList(MethodHandle copyElement, List<?> elements) throws Throwable {
+    static List<?> copyList(MethodHandle copyElement, List<?> elements) throws Throwable {
         if (!ListClasses.isReplaceable(elements)) {
             return elements;
         }
@@ -186,7 +195,7 @@ public final class DeepCopiers {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private static boolean hasEqualElements(MethodHandle equality, List<?> original, List<?> copy)
+    static boolean hasEqualElements(MethodHandle equality, List<?> original, List<?> copy)
             throws Throwable {
         if (original == copy) {
             return true;
@@ -201,15 +210,15 @@ public final class DeepCopiers {
         return !copies.hasNext();
     }
 
-    private static boolean hasEqualText(String original, String copy) {
+    static boolean hasEqualText(String original, String copy) {
         return original.equals(copy);
     }
 
-    private static boolean isEitherNull(Object first, Object second) {
+    static boolean isEitherNull(Object first, Object second) {
         return first == null || second == null;
     }
 
-    private static boolean isZero(int comparison) {
+    static boolean isZero(int comparison) {
         return comparison == 0;
     }
 }

@@ -1,12 +1,17 @@
 package io.spotline.format.codec;
 
+import static io.spotline.format.codec.HiddenClassBuilder.findMethod;
+import static java.lang.invoke.MethodType.methodType;
+
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Array;
-import java.lang.reflect.UndeclaredThrowableException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,27 +21,32 @@ public final class HeapSizes {
     private static final int FIELD_BYTES = 8;
     private static final int SAMPLE_SIZE = 256;
 
-    /** {@code getters} has only the components that are objects. */
-    private record RecordShape(int shallowBytes, List<MethodHandle> getters) {}
+    /** The estimates for the values of one type. */
+    @FunctionalInterface
+    public interface Estimator {
+        /** If {@code samplesLists}, reads only a sample of each long list. */
+        long estimateBytes(@Nullable Object value, boolean samplesLists);
+    }
 
-    private static final ClassValue<RecordShape> SHAPES =
+    private static final ClassValue<Estimator> ESTIMATORS =
             new ClassValue<>() {
                 @Override
-                protected RecordShape computeValue(Class<?> type) {
-                    var record = (DataType.Composite) DataType.analyzeType(type);
-                    return new RecordShape(
-                            OBJECT_BYTES + FIELD_BYTES * record.components().size(),
-                            record.components().stream()
-                                    .filter(component -> !component.declaredType().isPrimitive())
-                                    .map(
-                                            component ->
-                                                    RecordCodecGenerator.findGetter(
-                                                            record, component))
-                                    .toList());
+                protected Estimator computeValue(Class<?> type) {
+                    return type.isRecord()
+                            ? HiddenClassBuilder.implementInterface(
+                                    type.getSimpleName() + "HeapEstimator",
+                                    Estimator.class,
+                                    createHandle(DataType.analyzeType(type)))
+                            : HeapSizes::estimateBytes;
                 }
             };
 
     private HeapSizes() {}
+
+    /** Returns a faster equivalent of this class's methods, for values of {@code type} and null. */
+    public static Estimator getEstimator(Class<?> type) {
+        return ESTIMATORS.get(type);
+    }
 
     /** {@code value} has a supported type, or is an array or a list of such values. */
     public static long estimateBytes(@Nullable Object value) {
@@ -58,14 +68,17 @@ public final class HeapSizes {
                         .toList();
     }
 
-    private static long estimateBytes(@Nullable Object value, boolean samplesLists) {
+    static long estimateBytes(@Nullable Object value, boolean samplesLists) {
+
         return switch (value) {
             case null -> 0;
-            case String text -> 2L * OBJECT_BYTES + text.length();
-            case Record record -> estimateRecordBytes(record, samplesLists);
+            case Long _ -> OBJECT_BYTES;
+            case String text -> estimateText(text);
+            case Record record ->
+                    getEstimator(record.getClass()).estimateBytes(record, samplesLists);
             case BigInteger number -> 2L * OBJECT_BYTES + number.bitLength() / Byte.SIZE;
-            case BigDecimal number -> OBJECT_BYTES + estimateBytes(number.unscaledValue());
-            case byte[] bytes -> (long) OBJECT_BYTES + bytes.length;
+            case BigDecimal number -> estimateDecimal(number);
+            case byte[] bytes -> estimateByteArray(bytes);
             case Object[] elements -> estimateBytes(Arrays.asList(elements), samplesLists);
             case List<?> elements -> {
                 List<?> sample = samplesLists ? sampleElements(elements) : elements;
@@ -76,26 +89,91 @@ public final class HeapSizes {
                 yield 2L * OBJECT_BYTES
                         + sampleBytes * elements.size() / Math.max(1, sample.size());
             }
-            default ->
-                    OBJECT_BYTES
-                            + (value.getClass().isArray()
-                                    ? (long) FIELD_BYTES * Array.getLength(value)
-                                    : 0);
+            default -> value.getClass().isArray() ? estimateArray(value) : OBJECT_BYTES;
         };
     }
 
-    private static long estimateRecordBytes(Object record, boolean samplesLists) {
-        RecordShape shape = SHAPES.get(record.getClass());
-        long byteCount = shape.shallowBytes();
-        try {
-            for (MethodHandle getter : shape.getters()) {
-                byteCount += estimateBytes((Object) getter.invokeExact(record), samplesLists);
+    /** Returns a handle with the type of {@link Estimator#estimateBytes}. */
+    private static MethodHandle createHandle(DataType dataType) {
+        MethodHandle estimate =
+                switch (dataType) {
+                    case DataType.Text _ -> findEstimate("estimateText", String.class);
+                    case DataType.PrimitiveArray(Class<?> type) ->
+                            type == byte.class
+                                    ? findEstimate("estimateByteArray", byte[].class)
+                                    : findEstimate("estimateArray", Object.class);
+                    case DataType.Value(Class<?> type) when type == BigDecimal.class ->
+                            findEstimate("estimateDecimal", BigDecimal.class);
+                    case DataType.Primitive _, DataType.Enumeration _, DataType.Value _ ->
+                            createConstant(OBJECT_BYTES);
+                    case DataType.Sequence _ ->
+                            findMethod(
+                                    HeapSizes.class,
+                                    "estimateBytes",
+                                    long.class,
+                                    Object.class,
+                                    boolean.class);
+                    case DataType.Composite record -> createRecordHandle(record);
+                };
+        return MethodHandles.guardWithTest(
+                findMethod(Objects.class, "isNull", boolean.class, Object.class),
+                createConstant(0),
+                estimate);
+    }
+
+    private static MethodHandle createRecordHandle(DataType.Composite record) {
+        List<MethodHandle> terms = new ArrayList<>();
+        terms.add(createConstant(OBJECT_BYTES + FIELD_BYTES * record.components().size()));
+        for (DataType.Component component : record.components()) {
+            if (!component.declaredType().isPrimitive()) {
+                terms.add(
+                        MethodHandles.filterArguments(
+                                createHandle(component.type()),
+                                0,
+                                RecordCodecGenerator.findGetter(record, component)));
             }
-        } catch (RuntimeException | Error exception) {
-            throw exception;
-        } catch (Throwable exception) {
-            throw new UndeclaredThrowableException(exception);
         }
-        return byteCount;
+        return addTerms(terms);
+    }
+
+    /** Adds in a balanced tree, because the JIT compiler limits the depth of inlining. */
+    private static MethodHandle addTerms(List<MethodHandle> terms) {
+        if (terms.size() == 1) {
+            return terms.getFirst();
+        }
+        int middleIndex = terms.size() / 2;
+        MethodHandle sum = findMethod(Long.class, "sum", long.class, long.class, long.class);
+        return MethodHandles.foldArguments(
+                MethodHandles.collectArguments(
+                        sum, 1, addTerms(terms.subList(middleIndex, terms.size()))),
+                addTerms(terms.subList(0, middleIndex)));
+    }
+
+    private static MethodHandle createConstant(long byteCount) {
+        return MethodHandles.dropArguments(
+                MethodHandles.constant(long.class, byteCount), 0, Object.class, boolean.class);
+    }
+
+    private static MethodHandle findEstimate(String name, Class<?> valueType) {
+        MethodHandle estimate =
+                findMethod(HeapSizes.class, name, long.class, valueType)
+                        .asType(methodType(long.class, Object.class));
+        return MethodHandles.dropArguments(estimate, 1, boolean.class);
+    }
+
+    static long estimateText(String text) {
+        return 2L * OBJECT_BYTES + text.length();
+    }
+
+    static long estimateDecimal(BigDecimal number) {
+        return 3L * OBJECT_BYTES + number.unscaledValue().bitLength() / Byte.SIZE;
+    }
+
+    static long estimateByteArray(byte[] bytes) {
+        return (long) OBJECT_BYTES + bytes.length;
+    }
+
+    static long estimateArray(Object array) {
+        return OBJECT_BYTES + (long) FIELD_BYTES * Array.getLength(array);
     }
 }

@@ -1,5 +1,7 @@
 package io.spotline.format.codec;
 
+import static io.spotline.format.codec.HiddenClassBuilder.describeClass;
+import static io.spotline.format.codec.HiddenClassBuilder.invokeHandle;
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
@@ -12,15 +14,12 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.ConstantDescs;
-import java.lang.constant.DynamicConstantDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +42,7 @@ final class RecordCodecGenerator {
     private final Composite record;
     private final boolean isOrdered;
     private final boolean isKey;
-    private final List<Object> constants = new ArrayList<>();
+    private final HiddenClassBuilder hiddenClass = new HiddenClassBuilder();
 
     private RecordCodecGenerator(Composite record, boolean isOrdered, boolean isKey) {
         this.record = record;
@@ -62,34 +61,11 @@ final class RecordCodecGenerator {
 
     private Object generateInstance() {
         String className = record.type().getSimpleName() + (isOrdered ? "OrderEncoder" : "Codec");
-        byte[] classBytes =
-                ClassFile.of()
-                        .build(
-                                ClassDesc.of(getClass().getPackageName(), className),
-                                this::buildClass);
-        try {
-            return MethodHandles.lookup()
-                    .defineHiddenClassWithClassData(classBytes, List.copyOf(constants), true)
-                    .lookupClass()
-                    .getConstructor()
-                    .newInstance();
-        } catch (ReflectiveOperationException exception) {
-            throw createAccessException(record, exception);
-        }
+        Class<?> type = isOrdered ? Encoder.class : Codec.class;
+        return hiddenClass.createInstance(className, type, this::addMethods);
     }
 
-    private void buildClass(ClassBuilder builder) {
-        builder.withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL);
-        builder.withInterfaceSymbols(isOrdered ? ENCODER : CODEC);
-        builder.withMethodBody(
-                ConstantDescs.INIT_NAME,
-                ConstantDescs.MTD_void,
-                ClassFile.ACC_PUBLIC,
-                code ->
-                        code.aload(0)
-                                .invokespecial(
-                                        CD_Object, ConstantDescs.INIT_NAME, ConstantDescs.MTD_void)
-                                .return_());
+    private void addMethods(ClassBuilder builder) {
         builder.withMethodBody("encode", ENCODE, ClassFile.ACC_PUBLIC, this::buildEncode);
         if (!isOrdered) {
             builder.withMethodBody("decode", DECODE, ClassFile.ACC_PUBLIC, this::buildDecode);
@@ -125,7 +101,7 @@ final class RecordCodecGenerator {
                 loadComponent(code, component);
                 invokeWriter(code, isOrdered ? "writeOrdered" : "write", component.declaredType());
             } else {
-                loadConstant(
+                hiddenClass.loadConstant(
                         code,
                         ENCODER,
                         isOrdered
@@ -156,7 +132,7 @@ final class RecordCodecGenerator {
             if (component.declaredType().isPrimitive()) {
                 invokeReader(code, component.declaredType());
             } else {
-                loadConstant(code, CODEC, Codecs.createCodec(component.type()));
+                hiddenClass.loadConstant(code, CODEC, Codecs.createCodec(component.type()));
                 code.aload(BUFFER_SLOT).invokeinterface(CODEC, "decodeNullable", DECODE);
             }
             TypeKind kind = TypeKind.from(component.declaredType());
@@ -165,13 +141,13 @@ final class RecordCodecGenerator {
             slotsByName.put(component.name(), slot);
         }
         MethodHandle constructor = findConstructor(record);
-        loadConstant(code, CD_MethodHandle, constructor);
+        hiddenClass.loadConstant(code, CD_MethodHandle, constructor);
         for (Component component : record.components()) {
             code.loadLocal(
                     TypeKind.from(component.declaredType()),
                     slotsByName.getOrDefault(component.name(), -1));
         }
-        invokeHandle(code, constructor).areturn();
+        invokeHandle(code, constructor.type()).areturn();
     }
 
     private void loadComponent(CodeBuilder code, Component component) {
@@ -179,8 +155,8 @@ final class RecordCodecGenerator {
                 isKey && component.isComparedByAccessor()
                         ? findAccessor(component)
                         : findGetter(record, component);
-        loadConstant(code, CD_MethodHandle, getter);
-        invokeHandle(code.aload(RECORD_SLOT), getter);
+        hiddenClass.loadConstant(code, CD_MethodHandle, getter);
+        invokeHandle(code.aload(RECORD_SLOT), getter.type());
     }
 
     private MethodHandle findAccessor(Component component) {
@@ -216,16 +192,6 @@ final class RecordCodecGenerator {
         }
     }
 
-    private void loadConstant(CodeBuilder code, ClassDesc type, Object value) {
-        code.ldc(
-                DynamicConstantDesc.ofNamed(
-                        ConstantDescs.BSM_CLASS_DATA_AT,
-                        ConstantDescs.DEFAULT_NAME,
-                        type,
-                        constants.size()));
-        constants.add(value);
-    }
-
     private static IllegalArgumentException createAccessException(
             Composite record, ReflectiveOperationException cause) {
         return new IllegalArgumentException("Cannot access " + record.type().getName(), cause);
@@ -246,11 +212,6 @@ final class RecordCodecGenerator {
                         MethodTypeDesc.of(describeClass(type)));
     }
 
-    private static CodeBuilder invokeHandle(CodeBuilder code, MethodHandle handle) {
-        return code.invokevirtual(
-                CD_MethodHandle, "invokeExact", handle.type().describeConstable().orElseThrow());
-    }
-
     private static MethodHandle eraseTypes(MethodHandle handle) {
         return handle.asType(handle.type().erase());
     }
@@ -258,9 +219,5 @@ final class RecordCodecGenerator {
     private static String capitalizeName(Class<?> primitive) {
         String name = primitive.getName();
         return Character.toUpperCase(name.charAt(0)) + name.substring(1);
-    }
-
-    private static ClassDesc describeClass(Class<?> type) {
-        return ClassDesc.ofDescriptor(type.descriptorString());
     }
 }
