@@ -64,6 +64,12 @@ abstract class ForwardingEnvironment implements TaskEnvironment {
         return environment.getCompression();
     }
 
+    /** Tests that compare a divided job with a plain one then also cover specialized operators. */
+    @Override
+    public long getMinSpecializedRecordCount() {
+        return 0;
+    }
+
     @Override
     public boolean isCancelled() {
         return environment.isCancelled();

@@ -23,7 +23,7 @@ final class CopyBudget {
 
     private final RepeatedValues repeatedValues =
             new RepeatedValues(MIN_LARGE_BYTES, MIN_LIST_BYTES);
-    private final HeapSizes.Estimator estimator;
+
     private long freeBytes;
     private int remainingUnhashedCount;
 
@@ -32,23 +32,23 @@ final class CopyBudget {
     private long distinctBytes;
 
     /** The first {@code freeBytes} of records that count are copied even if they are all equal. */
-    CopyBudget(Class<?> type, long freeBytes) {
-        estimator = HeapSizes.getEstimator(type);
+    CopyBudget(long freeBytes) {
         this.freeBytes = freeBytes;
     }
 
-    static CopyBudget createBudget(TaskContext task, Class<?> type) {
+    static CopyBudget createBudget(TaskContext task) {
         return new CopyBudget(
-                type, FREE_STAGE_BYTES / Math.max(1, task.getTask().getLayout().getTaskCount()));
+                FREE_STAGE_BYTES / Math.max(1, task.getTask().getLayout().getTaskCount()));
     }
 
-    /** Returns whether the task's next record, {@code record}, is copied. */
-    boolean admitRecord(Object record) {
-        if (isExhausted()) {
-            return false;
-        }
-        long byteCount = estimator.estimateBytes(record, /* samplesLists= */ true);
-        return byteCount < MIN_LIST_BYTES || admitLargeRecord(record, byteCount);
+    /**
+     * Returns whether the task's next record, {@code record}, is copied.
+     *
+     * @param byteCount its {@link HeapSizes#extrapolateBytes}
+     */
+    boolean admitRecord(Object record, long byteCount) {
+        return !isExhausted()
+                && (byteCount < MIN_LIST_BYTES || admitLargeRecord(record, byteCount));
     }
 
     private boolean admitLargeRecord(Object record, long byteCount) {

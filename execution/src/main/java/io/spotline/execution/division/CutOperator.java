@@ -3,7 +3,7 @@ package io.spotline.execution.division;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.task.RangeEnvironment;
 import io.spotline.execution.task.TaskContext;
-import io.spotline.format.codec.DeepCopiers;
+import io.spotline.format.codec.HeapSizes;
 import io.spotline.plan.Positions;
 import java.util.function.UnaryOperator;
 
@@ -19,13 +19,16 @@ public final class CutOperator<T> extends Operator<T> {
 
     private final TaskContext task;
     private final CopyBudget budget;
+    private final HeapSizes.Estimator estimator;
     private final UnaryOperator<T> copier;
     private final Operator<T> output;
 
-    public CutOperator(TaskContext task, Class<T> type, Operator<T> output) {
+    public CutOperator(
+            TaskContext task, Class<T> type, UnaryOperator<T> copier, Operator<T> output) {
         this.task = task;
-        budget = CopyBudget.createBudget(task, type);
-        copier = DeepCopiers.getCopier(type);
+        budget = CopyBudget.createBudget(task);
+        estimator = HeapSizes.getEstimator(type);
+        this.copier = copier;
         this.output = output;
     }
 
@@ -39,7 +42,7 @@ public final class CutOperator<T> extends Operator<T> {
 
     @Override
     public void emit(T record) {
-        if (budget.admitRecord(record)) {
+        if (budget.admitRecord(record, estimator.estimateBytes(record, /* samplesLists= */ true))) {
             output.emit(copier.apply(record));
         } else if (budget.isExhausted() && isDivided()) {
             throw task.recordIndivisibility(budget.describeRefusal());

@@ -5,6 +5,7 @@ import io.spotline.execution.task.RangeEnvironment;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.HeapSizes;
 import io.spotline.format.partition.PartitionWriter;
 import io.spotline.plan.Positions;
 import io.spotline.protocol.message.PartitionInfo;
@@ -18,6 +19,7 @@ public final class PieceOutput<T> extends Operator<T> {
     private final RangeEnvironment environment;
     private final Codec<T> codec;
     private final CopyBudget budget;
+    private final HeapSizes.Estimator estimator;
     private final ByteWriter buffer = ByteWriter.createExactWriter();
     private PartitionWriter file;
     private long firstPosition;
@@ -28,7 +30,8 @@ public final class PieceOutput<T> extends Operator<T> {
         this.task = task;
         this.environment = environment;
         codec = new PieceCodec<>(type);
-        budget = CopyBudget.createBudget(task, type);
+        budget = CopyBudget.createBudget(task);
+        estimator = HeapSizes.getEstimator(type);
         firstPosition = task.getTask().getRange().getFirst();
         file = openFile(task);
         task.registerResource(() -> file.close());
@@ -49,7 +52,8 @@ public final class PieceOutput<T> extends Operator<T> {
     @Override
     public void emit(T record) {
         task.recordActivity();
-        if (!budget.admitRecord(record)) {
+        if (!budget.admitRecord(
+                record, estimator.estimateBytes(record, /* samplesLists= */ true))) {
             throw task.recordIndivisibility(budget.describeRefusal());
         }
         int startOffset = buffer.getPosition();

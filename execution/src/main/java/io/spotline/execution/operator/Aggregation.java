@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Aggregation<K, T, P, R> {
     final KeyDefinition<K, T> key;
+    final Class<P> partialType;
     final Supplier<UnaryOperator<P>> getPartialCopier;
     final Supplier<Codec<P>> getPartialCodec;
     // Null if the records are the partial values.
@@ -35,12 +36,14 @@ public final class Aggregation<K, T, P, R> {
 
     private Aggregation(
             KeyDefinition<K, T> key,
+            Class<P> partialType,
             Supplier<UnaryOperator<P>> getPartialCopier,
             Supplier<Codec<P>> getPartialCodec,
             @Nullable Function<? super T, ? extends P> createPartial,
             Fold<P, ?> fold,
             @Nullable BiFunction<? super K, ? super P, ? extends R> createResult) {
         this.key = key;
+        this.partialType = partialType;
         this.getPartialCopier = getPartialCopier;
         this.getPartialCodec = getPartialCodec;
         this.createPartial = createPartial;
@@ -56,6 +59,7 @@ public final class Aggregation<K, T, P, R> {
             BiFunction<? super K, ? super A, ? extends R> createResult) {
         return new Aggregation<>(
                 key,
+                accumulatorType,
                 () -> Copiers.getCopier(accumulatorType),
                 () -> Codecs.getCodec(accumulatorType),
                 createAccumulator,
@@ -85,6 +89,7 @@ public final class Aggregation<K, T, P, R> {
                         (ByteReader reader) -> (long) reader.readVarint());
         return new Aggregation<>(
                 key,
+                Long.class,
                 () -> Copiers.getCopier(Long.class),
                 () -> codec,
                 _ -> 1L,
@@ -97,6 +102,7 @@ public final class Aggregation<K, T, P, R> {
         Codec<Boolean> codec = Codecs.<Boolean>composeCodec((_, _) -> {}, _ -> true);
         return new Aggregation<>(
                 key,
+                Boolean.class,
                 () -> Copiers.getCopier(Boolean.class),
                 () -> codec,
                 _ -> true,
@@ -114,7 +120,13 @@ public final class Aggregation<K, T, P, R> {
             BinaryOperator<Object> merge) {
         Aggregation<K, T, Object, Object> aggregation =
                 new Aggregation<>(
-                        key, () -> retainRecord, () -> codec, null, new Fold.Merge<>(merge), null);
+                        key,
+                        Object.class,
+                        () -> retainRecord,
+                        () -> codec,
+                        null,
+                        new Fold.Merge<>(merge),
+                        null);
         aggregation.isShared = true;
         return aggregation;
     }
@@ -137,6 +149,7 @@ public final class Aggregation<K, T, P, R> {
             KeyDefinition<K, T> key, Fold<T, ?> fold) {
         return new Aggregation<>(
                 key,
+                key.recordType(),
                 () -> Copiers.getCopier(key.recordType()),
                 () -> Codecs.getCodec(key.recordType()),
                 null,
@@ -146,7 +159,17 @@ public final class Aggregation<K, T, P, R> {
 
     /** Returns the map side, which shuffles partial values; merge failures get {@code name}. */
     public OutputFactory<T> createCombiner(String name) {
-        return context -> new CombiningOutput<>(context, name, this, fold);
+        return context ->
+                context.specializeTemplate(
+                        CombiningOutput.class,
+                        context,
+                        name,
+                        this,
+                        fold,
+                        KeyEncoder.createEncoder(context, key),
+                        createPartial,
+                        fold.getAdder(),
+                        getPartialCodec.get());
     }
 
     /** Returns the reduce side, for the output of the combiner or else of a plain shuffle. */
@@ -155,54 +178,55 @@ public final class Aggregation<K, T, P, R> {
             if (isCombined) {
                 KeyedInput<K, P> input =
                         new KeyedInput<>(sources.openSource(0, key), key, getPartialCodec.get());
-                return foldInput(context, input, null, fold, output);
+                return foldInput(context, input, null, output);
             }
             return foldInput(
                     context,
                     KeyedInput.openInput(sources, 0, key),
                     createPartial == null ? null : createPartial.andThen(getPartialCopier.get()),
-                    fold,
                     output);
         };
     }
 
-    P createPartial(T record) {
-        return convertValue(createPartial, record);
-    }
-
     @SuppressWarnings("unchecked") // Without a function, the two types are the same.
-    private static <V, P> P convertValue(
-            @Nullable Function<? super V, ? extends P> function, V value) {
-        return function == null ? (P) value : requireRecord(function.apply(value));
+    P createPartial(T record) {
+        return createPartial == null ? (P) record : requireRecord(createPartial.apply(record));
     }
 
-    private <V, A> KeyedStep foldInput(
+    private <V> KeyedStep foldInput(
             OperatorContext context,
             KeyedInput<K, V> input,
             @Nullable Function<? super V, ? extends P> convert,
-            Fold<P, A> fold,
             Operator<R> output) {
-        return createStep(
-                context, input, partials -> foldGroup(input, convert, fold, partials), output);
+        return context.specializeTemplate(
+                FoldStep.class,
+                context,
+                input,
+                input.getValueCodec(),
+                convert,
+                fold,
+                fold.getAdder(),
+                createResultEmitter(context, input, output));
+    }
+
+    @SuppressWarnings("unchecked") // Without createResult, P is R.
+    private Emitter<P> createResultEmitter(
+            OperatorContext context, KeyedInput<K, ?> input, Operator<R> output) {
+        return createResult == null
+                ? (Emitter<P>) output
+                : context.specializeTemplate(ResultEmitter.class, input, createResult, output);
     }
 
     /**
      * For each key of {@code input}, the step emits the results of the values from {@code
      * foldGroup}.
      */
-    @SuppressWarnings("unchecked") // Without createResult, P is R.
     KeyedStep createStep(
             OperatorContext context,
             KeyedInput<K, ?> input,
             Consumer<Emitter<P>> foldGroup,
             Operator<R> output) {
-        BiFunction<? super K, ? super P, ? extends R> finish = createResult;
-        Emitter<P> emitResult =
-                finish == null
-                        ? (Emitter<P>) output
-                        : partial ->
-                                output.emit(
-                                        requireRecord(finish.apply(input.decodeKey(), partial)));
+        Emitter<P> emitResult = createResultEmitter(context, input, output);
         return new KeyedStep(input, null) {
             @Override
             void emitResults(boolean isInLeft, boolean isInRight) {
@@ -213,18 +237,5 @@ public final class Aggregation<K, T, P, R> {
                 }
             }
         };
-    }
-
-    private static <V, P, A> void foldGroup(
-            KeyedInput<?, V> input,
-            @Nullable Function<? super V, ? extends P> convert,
-            Fold<P, A> fold,
-            Emitter<P> output) {
-        input.nextValue();
-        A accumulator = fold.createAccumulator(convertValue(convert, input.decodeValue()));
-        while (input.nextValue()) {
-            accumulator = fold.addValue(accumulator, convertValue(convert, input.decodeValue()));
-        }
-        fold.emitValues(accumulator, output);
     }
 }

@@ -4,8 +4,6 @@ import io.spotline.api.Lookup;
 import io.spotline.api.LookupFunction;
 import io.spotline.execution.shuffle.EntryBuilder;
 import java.util.List;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The operators whose side input is a table. Their output for a record depends only on it. */
@@ -18,25 +16,14 @@ public final class BroadcastOperators {
     public static <T, K, V, R> OperatorFactory<T, R> createLookup(
             KeyDefinition<K, V> tableKey, LookupFunction<T, K, V, R> function) {
         return (context, output) -> {
-            SerialEmitter<R> emitter = new SerialEmitter<>(context, output);
+            SerialEmitter<R> emitter = SerialEmitter.createEmitter(context, output);
             Lookup<K, V> table =
                     new TableLookup<>(
                             BroadcastTable.getTable(context, tableKey, _ -> {}),
-                            new KeyEncoder<>(tableKey),
+                            KeyEncoder.createEncoder(tableKey),
                             emitter);
-            return new Operator<>() {
-                @Override
-                public void emit(T record) {
-                    emitter.beginCall();
-                    try {
-                        function.apply(record, table, emitter);
-                    } catch (Throwable cause) {
-                        throw context.recordFailure(record, cause);
-                    } finally {
-                        emitter.endCall();
-                    }
-                }
-            };
+            return context.specializeTemplate(
+                    LookupOperator.class, context, function, table, emitter);
         };
     }
 
@@ -51,30 +38,37 @@ public final class BroadcastOperators {
                     private final BroadcastTable<V> table =
                             BroadcastTable.getTable(
                                     context, lookup.tableKey(), this::checkDeclared);
-                    private final SerialEmitter<R> emitter = new SerialEmitter<>(context, output);
+                    private final SerialEmitter<R> emitter =
+                            SerialEmitter.createEmitter(context, output);
                     private final boolean isPartitioned = context.hasPartitionedTable();
                     private final DeclaredKeys<T, K, V> declaredKeys = new DeclaredKeys<>(lookup);
                     private final Lookup<K, V> checkedTable =
                             new TableLookup<>(
-                                    this::findValues, new KeyEncoder<>(lookup.tableKey()), emitter);
+                                    this::findValues,
+                                    KeyEncoder.createEncoder(lookup.tableKey()),
+                                    emitter);
                     private final Lookup<K, V> uncheckedTable =
-                            new TableLookup<>(table, new KeyEncoder<>(lookup.tableKey()), emitter);
+                            new TableLookup<>(
+                                    table, KeyEncoder.createEncoder(lookup.tableKey()), emitter);
+                    private final Operator<T> checkedLookup =
+                            context.specializeTemplate(
+                                    LookupOperator.class, context, function, checkedTable, emitter);
+                    private final Operator<T> uncheckedLookup =
+                            context.specializeTemplate(
+                                    LookupOperator.class,
+                                    context,
+                                    function,
+                                    uncheckedTable,
+                                    emitter);
                     private long recordCount;
 
                     @Override
                     public void emit(T record) {
-                        emitter.beginCall();
-                        try {
-                            if (++recordCount <= CHECKED_RECORD_COUNT || isPartitioned) {
-                                declaredKeys.setRecord(record);
-                                function.apply(record, checkedTable, emitter);
-                            } else {
-                                function.apply(record, uncheckedTable, emitter);
-                            }
-                        } catch (Throwable cause) {
-                            throw context.recordFailure(record, cause);
-                        } finally {
-                            emitter.endCall();
+                        if (++recordCount <= CHECKED_RECORD_COUNT || isPartitioned) {
+                            declaredKeys.setRecord(record);
+                            checkedLookup.emit(record);
+                        } else {
+                            uncheckedLookup.emit(record);
                         }
                     }
 
@@ -103,30 +97,18 @@ public final class BroadcastOperators {
             KeyDefinition<K, T> leftKey,
             KeyDefinition<K, U> tableKey,
             JoinDefinition<T, U, R> join) {
-        BiFunction<? super T, ? super U, ? extends R> joinPair = join.joinPair();
-        Function<? super T, ? extends R> mapUnmatched = join.mapUnmatched();
+
         int maxMatchCount = join.usesFirstMatchOnly() ? 1 : Integer.MAX_VALUE;
-        return (context, output) -> {
-            BroadcastTable<U> table = BroadcastTable.getTable(context, tableKey, _ -> {});
-            KeyEncoder<K, T> keyEncoder = new KeyEncoder<>(leftKey);
-            return new Operator<>() {
-                @Override
-                public void emit(T record) {
-                    try {
-                        List<U> matches = table.findValues(keyEncoder.encodeKeyOf(record));
-                        int matchCount = Math.min(matches.size(), maxMatchCount);
-                        if (matchCount == 0 && mapUnmatched != null) {
-                            output.emit(requireRecord(mapUnmatched.apply(record)));
-                        }
-                        for (int index = 0; index < matchCount && joinPair != null; index++) {
-                            output.emit(requireRecord(joinPair.apply(record, matches.get(index))));
-                        }
-                    } catch (Throwable cause) {
-                        throw context.recordFailure(record, cause);
-                    }
-                }
-            };
-        };
+        return (context, output) ->
+                context.specializeTemplate(
+                        BroadcastJoin.class,
+                        context,
+                        BroadcastTable.getTable(context, tableKey, _ -> {}),
+                        KeyEncoder.createEncoder(context, leftKey),
+                        join.joinPair(),
+                        join.mapUnmatched(),
+                        maxMatchCount,
+                        output);
     }
 
     /**

@@ -52,7 +52,7 @@ interface BroadcastTable<V> {
             Consumer<EntryBuilder> checkUnrequestedKey) {
         TaskContext task = context.task();
         Codec<V> codec = Codecs.getCodec(key.recordType());
-        KeyEncoder<K, V> keyEncoder = new KeyEncoder<>(key);
+        KeyEncoder<K, V> keyEncoder = KeyEncoder.createEncoder(key);
         Function<V, EntryBuilder> encodeRow = row -> keyEncoder.encodeEntry(row, codec);
         if (!context.hasPartitionedTable()) {
             long maxHeapBytes = task.getEnvironment().getMemoryBudgetBytes() / 2;

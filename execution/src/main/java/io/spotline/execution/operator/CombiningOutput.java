@@ -3,18 +3,22 @@ package io.spotline.execution.operator;
 import io.spotline.api.Emitter;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.KeyTable;
+import io.spotline.execution.task.ClassSpecializer;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.Copiers;
 import io.spotline.format.codec.HeapSizes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds the values of each key in a table before the shuffle, and bypasses the table for a while
  * when keys rarely repeat. Every limit here is a constant and every decision depends on the records
  * alone, so floating-point results are the same under any memory budget. The whole table is flushed
- * before a bypass, which keeps the values of a key in order.
+ * before a bypass, which keeps the values of a key in order. A {@link ClassSpecializer} template.
  */
 final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     private static final int MAX_KEY_COUNT = (1 << 15) - 1;
@@ -48,11 +52,15 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     private final String aggregationName;
     private final Aggregation<K, T, P, ?> aggregation;
     private final Fold<P, A> fold;
+    // Null if the records are the partial values.
+    private final @Nullable Function<? super T, ? extends P> createPartial;
+    private final BiFunction<A, P, A> addValue;
+    private final HeapSizes.Estimator partialEstimator;
     private final KeyEncoder<K, T> keyEncoder;
     private final EntryBuilder entry;
     private final Codec<P> partialCodec;
     private final UnaryOperator<P> partialCopier;
-    private final Emitter<P> appendPartial = this::appendPartial;
+    private final Emitter<P> partialWriter;
     private final KeyTable keys = new KeyTable();
     private final List<A> accumulators = new ArrayList<>();
     // The values with long keys that wait until their parts of the table are loaded together.
@@ -81,7 +89,11 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
             OperatorContext context,
             String aggregationName,
             Aggregation<K, T, P, ?> aggregation,
-            Fold<P, A> fold) {
+            Fold<P, A> fold,
+            KeyEncoder<K, T> keyEncoder,
+            @Nullable Function<? super T, ? extends P> createPartial,
+            BiFunction<A, P, A> addValue,
+            Codec<P> partialCodec) {
         super(context);
         this.aggregationName = aggregationName;
         this.aggregation = aggregation;
@@ -95,15 +107,21 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
                 context.task().getTask().getLayout().getRunStep() > 1
                         ? SHORT_PROBE_RECORD_COUNT
                         : PROBE_RECORD_COUNT;
-        this.keyEncoder = new KeyEncoder<>(aggregation.key);
+        this.keyEncoder = keyEncoder;
+        this.createPartial = createPartial;
+        this.addValue = addValue;
         this.entry = keyEncoder.getEntry();
-        this.partialCodec = aggregation.getPartialCodec.get();
+        this.partialCodec = partialCodec;
+        this.partialEstimator = HeapSizes.getEstimator(aggregation.partialType);
+        this.partialWriter =
+                context.specializeTemplate(PartialWriter.class, buckets, entry, partialCodec);
         this.partialCopier = aggregation.getPartialCopier.get();
         // A copy could be large, or differ in its encoding from a value that bypasses the table.
         this.isDeferring = entry.hasOnlyLongKey() && Copiers.isIdentity(partialCopier);
     }
 
     @Override
+    @SuppressWarnings("unchecked") // Without createPartial, T is P.
     public void emit(T record) {
         context.task().recordActivity();
         try {
@@ -112,10 +130,11 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
             throw context.recordFailure(record, cause);
         }
         try {
-            P partial = aggregation.createPartial(record);
+            P partial =
+                    createPartial == null ? (P) record : requireRecord(createPartial.apply(record));
             if (remainingBypassCount > 0) {
                 remainingBypassCount--;
-                appendPartial(partial);
+                partialWriter.emit(partial);
             } else if (accumulators.size() >= MIN_PREFETCHED_KEY_COUNT && isDeferring) {
                 deferPartial(partial);
             } else if (limitsHeap
@@ -123,7 +142,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
                     && HeapSizes.estimateBytes(record) > MAX_SHARED_RECORD_BYTES) {
                 flushTable();
                 keyEncoder.encodeKeyOf(record);
-                appendPartial(partial);
+                partialWriter.emit(partial);
             } else {
                 // The table retains the value, and its producer may reuse it.
                 combinePartial(partialCopier.apply(partial));
@@ -173,7 +192,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
             try {
                 if (remainingBypassCount > 0) {
                     remainingBypassCount--;
-                    appendPartial(partial);
+                    partialWriter.emit(partial);
                 } else {
                     combinePartial(partial);
                 }
@@ -192,14 +211,15 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     private void combinePartial(P partial) {
         int index = keys.findKey(entry);
         if (index >= 0) {
-            accumulators.set(index, fold.addValue(accumulators.get(index), partial));
+            accumulators.set(
+                    index, requireRecord(addValue.apply(accumulators.get(index), partial)));
         } else {
             keys.addKey(entry, index);
             accumulators.add(fold.createAccumulator(partial));
         }
         recordCount++;
         if (limitsHeap) {
-            long byteCount = HeapSizes.estimateBytes(partial);
+            long byteCount = partialEstimator.estimateBytes(partial, /* samplesLists= */ false);
             // Small values that merges retain cannot exceed the limit in MAX_KEY_COUNT keys.
             if (index < 0
                     || fold instanceof Fold.Top
@@ -258,9 +278,9 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     /** Samples all keys equally often, and large accumulators at longer intervals. */
     private void sampleAccumulator() {
         sampledIndex = (sampledIndex + ACCUMULATOR_SAMPLE_STRIDE) % MAX_KEY_COUNT;
-        fold.emitValues(
-                accumulators.get(sampledIndex % accumulators.size()),
-                value -> entry.finishEntry(partialCodec, value));
+        List<P> values = new ArrayList<>();
+        fold.emitValues(accumulators.get(sampledIndex % accumulators.size()), values::add);
+        entry.finishEntry(partialCodec, values.getLast());
         int length = entry.getEntryLength();
         meanAccumulatorBytes += ACCUMULATOR_SAMPLE_WEIGHT * (length - meanAccumulatorBytes);
         checksUntilAccumulatorSample = length / SIZE_SAMPLE_BYTES;
@@ -278,7 +298,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
                 prefetchedSum = sum;
             }
             keys.loadKey(index, entry);
-            fold.emitValues(accumulators.get(index), appendPartial);
+            fold.emitValues(accumulators.get(index), partialWriter);
         }
         keys.clearKeys();
         accumulators.clear();
@@ -286,9 +306,5 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         inputBytes = 0;
         retainedBytes = 0;
         meanAccumulatorBytes = 0;
-    }
-
-    private void appendPartial(P partial) {
-        buckets.appendByHash(entry, partialCodec, partial);
     }
 }

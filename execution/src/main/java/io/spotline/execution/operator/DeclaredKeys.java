@@ -19,7 +19,7 @@ final class DeclaredKeys<T, K, V> {
 
     DeclaredKeys(PartitionedLookup<T, K, V> lookup) {
         this.lookup = lookup;
-        this.keyEncoder = new KeyEncoder<>(lookup.tableKey());
+        this.keyEncoder = KeyEncoder.createEncoder(lookup.tableKey());
     }
 
     void setRecord(T record) {

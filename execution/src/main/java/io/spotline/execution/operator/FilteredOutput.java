@@ -1,15 +1,15 @@
 package io.spotline.execution.operator;
 
 import io.spotline.execution.shuffle.EntryBuilder;
+import io.spotline.execution.task.ClassSpecializer;
 import io.spotline.format.codec.Codec;
-import io.spotline.format.codec.Codecs;
 
 /**
  * The shuffle of the left records that pass a {@link JoinFilter}. Every record is probed, so the
  * output does not depend on where runs start.
  *
  * <p>A probe usually misses the cache. While most records pass, they are therefore encoded first
- * and probed in batches, whose misses overlap.
+ * and probed in batches, whose misses overlap. A {@link ClassSpecializer} template.
  */
 final class FilteredOutput<K, T> extends BucketOutput<T> {
     private static final int BATCH_RECORD_COUNT = 256;
@@ -27,11 +27,15 @@ final class FilteredOutput<K, T> extends BucketOutput<T> {
     private int probedCount;
     private int passedCount;
 
-    FilteredOutput(OperatorContext context, KeyDefinition<K, T> key, JoinFilter filter) {
+    FilteredOutput(
+            OperatorContext context,
+            KeyEncoder<K, T> keyEncoder,
+            Codec<T> codec,
+            JoinFilter filter) {
         super(context);
         this.filter = filter;
-        keyEncoder = new KeyEncoder<>(key);
-        codec = Codecs.getCodec(key.recordType());
+        this.keyEncoder = keyEncoder;
+        this.codec = codec;
     }
 
     @Override
@@ -43,7 +47,8 @@ final class FilteredOutput<K, T> extends BucketOutput<T> {
             if (!usesBatches || !tryAddToBatch(entry, hash, record)) {
                 endStep();
                 if (countProbe(filter.mayContainHash(hash))) {
-                    entry.finishEntry(codec, record);
+                    codec.encode(entry.beginValue(), record);
+                    entry.endValue();
                     buckets.appendEntry(buckets.findBucket(hash), entry);
                 }
             }
@@ -54,7 +59,8 @@ final class FilteredOutput<K, T> extends BucketOutput<T> {
 
     private boolean tryAddToBatch(EntryBuilder entry, long hash, T record) {
         try {
-            entry.finishEntry(codec, record);
+            codec.encode(entry.beginValue(), record);
+            entry.endValue();
         } catch (RuntimeException _) {
             // Only a record that passes the filter needs an encoding.
             return false;

@@ -4,6 +4,7 @@ import io.spotline.api.Emitter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 
 /**
@@ -14,6 +15,13 @@ interface Fold<P, A> {
     A createAccumulator(P value);
 
     A addValue(A accumulator, P value);
+
+    /**
+     * Returns {@link #addValue} without its null check, so that a template calls job code itself.
+     */
+    default BiFunction<A, P, A> getAdder() {
+        return this::addValue;
+    }
 
     /** Adds the values of {@code later} to {@code accumulator}. */
     A mergeAccumulators(A accumulator, A later);
@@ -30,6 +38,11 @@ interface Fold<P, A> {
         @Override
         public P addValue(P accumulator, P value) {
             return Operator.requireRecord(merge.apply(accumulator, value));
+        }
+
+        @Override
+        public BiFunction<P, P, P> getAdder() {
+            return merge;
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.spotline.execution.operator;
 import io.spotline.execution.shuffle.EntryList;
 import io.spotline.execution.shuffle.EntryTable;
 import io.spotline.execution.shuffle.GroupReader;
+import io.spotline.execution.task.ClassSpecializer;
 import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.format.codec.Codec;
@@ -18,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * choice affects the order of the results, so it depends on the data alone.
  *
  * <p>A left record's position is its offset in its bucket, scaled to the key positions of that
- * bucket. The left input has at least as many buckets as the right one.
+ * bucket. The left input has at least as many buckets as the right one. A {@link ClassSpecializer}
+ * template.
  */
-final class HashJoin<K, T, U> {
+final class HashJoin<K, T, U> implements Runnable {
     static final int MAX_TABLE_BYTES = 4 << 20;
 
     private static final int PROBE_BATCH_COUNT = 128;
@@ -30,8 +32,9 @@ final class HashJoin<K, T, U> {
     private final OperatorContext context;
     private final @Nullable PositionGate gate;
     private final JoinDefinition<T, U, ?> join;
-    private final JoinOutput<T, U, ?> output;
+    private final JoinOutput<T, U> output;
     private final Codec<T> leftCodec;
+    private final Codec<U> rightCodec;
     private final InputRange leftRange;
     private final GroupReader left;
     private final GroupReader right;
@@ -41,26 +44,28 @@ final class HashJoin<K, T, U> {
     private final int[] firstMatches = new int[PROBE_BATCH_COUNT];
     private int furtherMatchCount;
 
-    <R> HashJoin(OperatorContext context, JoinReader<K, T, U, R> reader, Operator<R> output) {
+    <R> HashJoin(
+            OperatorContext context,
+            JoinReader<K, T, U, R> reader,
+            Operator<R> output,
+            JoinOutput<T, U> joinOutput) {
         this.context = context;
         this.gate = context.gate();
         this.join = reader.join();
-        this.output = new JoinOutput<>(context, reader.join(), output);
+        this.output = joinOutput;
+        this.rightCodec = Codecs.getCodec(reader.rightKey().recordType());
         this.leftCodec = Codecs.getCodec(reader.leftKey().recordType());
         this.leftRange = context.task().getTask().getInputs(0);
         this.left = new GroupReader(context.task(), 0, reader.leftKey().getLayout());
         this.right = new GroupReader(context.task(), 1, reader.rightKey().getLayout());
         List<GroupReader> sources = List.of(left, right);
         this.mergeJoin = reader.openStep(context, (index, _) -> sources.get(index), output);
-        this.table =
-                new EntryTable<>(
-                        context.task(),
-                        reader.rightKey().getLayout(),
-                        Codecs.getCodec(reader.rightKey().recordType()));
+        this.table = new EntryTable<>(context.task(), reader.rightKey().getLayout(), rightCodec);
         this.probes = new EntryList(context.task(), reader.leftKey().getLayout());
     }
 
-    void joinInputs() {
+    @Override
+    public void run() {
         InputRange rightRange = context.task().getTask().getInputs(1);
         int scale = leftRange.getBucketCount() / rightRange.getBucketCount();
         for (int bucket = rightRange.getFirstBucket();
@@ -128,7 +133,7 @@ final class HashJoin<K, T, U> {
                             || gate.admitPosition(
                                     (scaledPosition + scale * probes.getEntryOffset(index))
                                             >>> SCALE_BITS))) {
-                emitResults(probes.decodeValue(index, leftCodec), match);
+                emitResults(leftCodec.decode(probes.openValue(index)), match);
             }
         }
     }
@@ -138,7 +143,7 @@ final class HashJoin<K, T, U> {
             output.emitUnmatched(record);
             return;
         }
-        output.emitPair(record, table.getValue(firstMatch));
+        output.emitPair(record, getRightValue(firstMatch));
         if (join.usesFirstMatchOnly()) {
             return;
         }
@@ -148,8 +153,14 @@ final class HashJoin<K, T, U> {
             if ((++furtherMatchCount & CANCELLATION_POLL_MASK) == 0) {
                 context.task().checkCancellation();
             }
-            output.emitPair(record, table.getValue(match));
+            output.emitPair(record, getRightValue(match));
         }
+    }
+
+    private U getRightValue(int index) {
+        return table.retainsValues()
+                ? table.getRetainedValue(index)
+                : rightCodec.decode(table.openValue(index));
     }
 
     private static long sumRawBytes(GroupReader input, int bucket) {

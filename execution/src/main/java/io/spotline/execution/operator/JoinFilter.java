@@ -74,7 +74,12 @@ public final class JoinFilter {
             JoinFilter filter = context.getSharedTable(JoinFilter.class, () -> readFilter(context));
             return filter.firstWordIndexes.length == 1
                     ? ShuffleOutputs.createHashOutput(key).createOperator(context)
-                    : new FilteredOutput<>(context, key, filter);
+                    : context.specializeTemplate(
+                            FilteredOutput.class,
+                            context,
+                            KeyEncoder.createEncoder(context, key),
+                            Codecs.getCodec(key.recordType()),
+                            filter);
         };
     }
 

@@ -8,8 +8,11 @@ public record JoinReader<K, T, U, R>(
         implements KeyedReader<R> {
     @Override
     public KeyedStep openStep(OperatorContext context, Sources sources, Operator<R> output) {
-        return new MergeJoin<>(
-                new JoinOutput<>(context, join, output),
+        return context.specializeTemplate(
+                MergeJoin.class,
+                context,
+                join,
+                JoinOutput.createOutput(context, join, output),
                 KeyedInput.openInput(sources, 0, leftKey),
                 KeyedInput.openInput(sources, 1, rightKey));
     }
@@ -22,7 +25,13 @@ public record JoinReader<K, T, U, R>(
                 if (allowsExtracts(context.task().getTask())) {
                     JoinReader.this.readRecords(context, output);
                 } else {
-                    new HashJoin<>(context, JoinReader.this, output).joinInputs();
+                    context.<Runnable>specializeTemplate(
+                                    HashJoin.class,
+                                    context,
+                                    JoinReader.this,
+                                    output,
+                                    JoinOutput.createOutput(context, join, output))
+                            .run();
                 }
             }
 

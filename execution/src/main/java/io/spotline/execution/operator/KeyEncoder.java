@@ -1,64 +1,74 @@
 package io.spotline.execution.operator;
 
 import io.spotline.execution.shuffle.EntryBuilder;
+import io.spotline.execution.task.ClassSpecializer;
 import io.spotline.format.codec.Codecs;
 import io.spotline.format.codec.Encoder;
 import io.spotline.format.codec.OrderEncoders;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link KeyDefinition}. Each method returns the same builder, with a new key. */
-final class KeyEncoder<K, T> {
-    private final EntryBuilder entry;
-    private final Function<? super T, ? extends K> getKey;
-    private final @Nullable ToLongFunction<? super T> getLongKey;
+abstract class KeyEncoder<K, T> {
+    final EntryBuilder entry;
+    private final boolean hasLongKey;
     private final Encoder<K> keyEncoder;
     private final @Nullable Consumer<T> appendOrder;
 
     KeyEncoder(KeyDefinition<K, T> key) {
         entry = new EntryBuilder(key.getLayout());
-        getKey = key.getKey();
-        getLongKey = key.getLongKey();
-        keyEncoder =
-                key.isHashed()
-                        ? Codecs.getKeyEncoder(key.keyType())
-                        : OrderEncoders.getEncoder(key.keyType());
+        hasLongKey = key.getLongKey() != null;
+        keyEncoder = findEncoder(key);
         KeyDefinition.ValueOrder<?, T> order = key.valueOrder();
         appendOrder = order == null ? null : createOrderAppender(order, entry);
     }
 
-    EntryBuilder getEntry() {
+    static <K, T> KeyEncoder<K, T> createEncoder(KeyDefinition<K, T> key) {
+        return createEncoder(ClassSpecializer.DISABLED, key);
+    }
+
+    static <K, T> KeyEncoder<K, T> createEncoder(OperatorContext context, KeyDefinition<K, T> key) {
+        return createEncoder(context.task().getSpecializer(), key);
+    }
+
+    private static <K, T> KeyEncoder<K, T> createEncoder(
+            ClassSpecializer specializer, KeyDefinition<K, T> key) {
+        return key.getLongKey() != null
+                ? specializer.createInstance(LongKeyEncoder.class, key, key.getLongKey())
+                : specializer.createInstance(
+                        ObjectKeyEncoder.class, key, key.getKey(), findEncoder(key));
+    }
+
+    private static <K> Encoder<K> findEncoder(KeyDefinition<K, ?> key) {
+        return key.isHashed()
+                ? Codecs.getKeyEncoder(key.keyType())
+                : OrderEncoders.getEncoder(key.keyType());
+    }
+
+    final EntryBuilder getEntry() {
         return entry;
     }
 
-    EntryBuilder encodeKeyOf(T record) {
-        if (getLongKey != null) {
-            entry.setLongKey(getLongKey.applyAsLong(record));
-        } else {
-            entry.setEncodedKey(keyEncoder, KeyDefinition.requireKey(getKey.apply(record)));
-        }
-        return entry;
-    }
+    abstract EntryBuilder encodeKeyOf(T record);
 
-    /** Builds the entry of {@code record} up to its value. */
-    EntryBuilder encodeKeyAndOrderOf(T record) {
-        encodeKeyOf(Operator.requireRecord(record));
+    /** Call after {@link #encodeKeyOf}. Builds the entry of {@code record} up to its value. */
+    final void appendOrderOf(T record) {
         if (appendOrder != null) {
             appendOrder.accept(record);
         }
-        return entry;
     }
 
     /** Builds the whole entry of {@code record}. */
-    EntryBuilder encodeEntry(T record, Encoder<T> recordEncoder) {
-        encodeKeyAndOrderOf(record).finishEntry(recordEncoder, record);
+    final EntryBuilder encodeEntry(T record, Encoder<T> recordEncoder) {
+        encodeKeyOf(Operator.requireRecord(record));
+        appendOrderOf(record);
+        entry.finishEntry(recordEncoder, record);
         return entry;
     }
 
-    EntryBuilder encodeKey(K key) {
-        if (getLongKey != null) {
+    final EntryBuilder encodeKey(K key) {
+        if (hasLongKey) {
             entry.setLongKey((Long) key);
         } else {
             entry.setEncodedKey(keyEncoder, key);
@@ -66,8 +76,8 @@ final class KeyEncoder<K, T> {
         return entry;
     }
 
-    EntryBuilder encodeLongKey(long key) {
-        if (getLongKey == null) {
+    final EntryBuilder encodeLongKey(long key) {
+        if (!hasLongKey) {
             throw new IllegalArgumentException(
                     "key=" + key + " is a long, but the table's key type is not Long; box the key");
         }

@@ -4,10 +4,10 @@ import io.spotline.execution.shuffle.EntryCursor;
 import io.spotline.execution.shuffle.EntryGroup;
 import io.spotline.execution.shuffle.GroupSource;
 import io.spotline.format.codec.ByteReader;
+import io.spotline.format.codec.Bytes;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.Codecs;
-import java.util.Iterator;
-import java.util.NoSuchElementException;
+import java.util.function.Supplier;
 
 /** Iterates over the keys of a shuffle input, and over the decoded values of each. */
 final class KeyedInput<K, V> {
@@ -17,6 +17,7 @@ final class KeyedInput<K, V> {
     private final Codec<K> keyCodec;
     private final Codec<V> valueCodec;
     private final ByteReader keyReader = new ByteReader();
+    private final boolean hasLongKey;
     private long groupNumber;
 
     KeyedInput(GroupSource groups, KeyDefinition<K, ?> key, Codec<V> codec) {
@@ -25,6 +26,7 @@ final class KeyedInput<K, V> {
         cursor = new EntryCursor(group);
         keyCodec = Codecs.getCodec(key.keyType());
         valueCodec = codec;
+        hasLongKey = key.getLongKey() != null;
     }
 
     static <K, V> KeyedInput<K, V> openInput(
@@ -54,13 +56,29 @@ final class KeyedInput<K, V> {
         return group;
     }
 
+    long getGroupNumber() {
+        return groupNumber;
+    }
+
+    Codec<V> getValueCodec() {
+        return valueCodec;
+    }
+
+    @SuppressWarnings("unchecked")
     K decodeKey() {
+        if (hasLongKey) {
+            return (K) Long.valueOf(Bytes.getLong(group.getData(), group.getKeyOffset()));
+        }
         keyReader.setSource(group.getData(), group.getKeyOffset());
         return keyCodec.decode(keyReader);
     }
 
     boolean nextValue() {
         return cursor.nextEntry();
+    }
+
+    ByteReader openValue() {
+        return cursor.openValue();
     }
 
     V decodeValue() {
@@ -83,39 +101,11 @@ final class KeyedInput<K, V> {
         cursor.rewindCursor();
     }
 
-    /** Returns the values of the current key for user code. They are invalid after that key. */
-    Iterable<V> getValues() {
-        long validGroupNumber = groupNumber;
-        return () -> new ValueIterator(validGroupNumber);
-    }
-
-    private final class ValueIterator implements Iterator<V> {
-        private final EntryCursor entries = new EntryCursor(group);
-        private final long validGroupNumber;
-        private boolean isPositioned;
-
-        ValueIterator(long validGroupNumber) {
-            this.validGroupNumber = validGroupNumber;
-            entries.rewindCursor();
-        }
-
-        @Override
-        public boolean hasNext() {
-            if (validGroupNumber != groupNumber) {
-                throw new IllegalStateException(
-                        "The values of a key are valid only during the call that receives them");
-            }
-            isPositioned = isPositioned || entries.nextEntry();
-            return isPositioned;
-        }
-
-        @Override
-        public V next() {
-            if (!hasNext()) {
-                throw new NoSuchElementException();
-            }
-            isPositioned = false;
-            return entries.decodeValue(valueCodec);
-        }
+    /**
+     * Returns a supplier of the current key's values for job code, which are invalid after that
+     * key.
+     */
+    Supplier<Iterable<V>> createValueSupplier(OperatorContext context) {
+        return context.specializeTemplate(GroupValues.class, this, valueCodec);
     }
 }

@@ -2,7 +2,6 @@ package io.spotline.execution.operator;
 
 import io.spotline.api.CoGroupFunction;
 import io.spotline.api.GroupFunction;
-import java.util.List;
 
 /** The readers that sort their shuffle inputs: the left one is input 0, the right one input 1. */
 public final class KeyedReaders {
@@ -24,21 +23,13 @@ public final class KeyedReaders {
             KeyDefinition<K, T> key, GroupFunction<K, T, R> function) {
         return (context, sources, output) -> {
             KeyedInput<K, T> input = KeyedInput.openInput(sources, 0, key);
-            SerialEmitter<R> emitter = new SerialEmitter<>(context, output);
-            return new KeyedStep(input, null) {
-                @Override
-                void emitResults(boolean isInLeft, boolean isInRight) {
-                    K groupKey = input.decodeKey();
-                    emitter.beginCall();
-                    try {
-                        function.apply(groupKey, input.getValues(), emitter);
-                    } catch (Throwable cause) {
-                        throw context.recordFailure(new WithKey(groupKey), cause);
-                    } finally {
-                        emitter.endCall();
-                    }
-                }
-            };
+            return context.specializeTemplate(
+                    GroupStep.class,
+                    context,
+                    input,
+                    input.createValueSupplier(context),
+                    function,
+                    SerialEmitter.createEmitter(context, output));
         };
     }
 
@@ -49,25 +40,15 @@ public final class KeyedReaders {
         return (context, sources, output) -> {
             KeyedInput<K, T> left = KeyedInput.openInput(sources, 0, leftKey);
             KeyedInput<K, U> right = KeyedInput.openInput(sources, 1, rightKey);
-            SerialEmitter<R> emitter = new SerialEmitter<>(context, output);
-            return new KeyedStep(left, right) {
-                @Override
-                void emitResults(boolean isInLeft, boolean isInRight) {
-                    K groupKey = isInLeft ? left.decodeKey() : right.decodeKey();
-                    emitter.beginCall();
-                    try {
-                        function.apply(
-                                groupKey,
-                                isInLeft ? left.getValues() : List.of(),
-                                isInRight ? right.getValues() : List.of(),
-                                emitter);
-                    } catch (Throwable cause) {
-                        throw context.recordFailure(new WithKey(groupKey), cause);
-                    } finally {
-                        emitter.endCall();
-                    }
-                }
-            };
+            return context.specializeTemplate(
+                    CoGroupStep.class,
+                    context,
+                    left,
+                    right,
+                    left.createValueSupplier(context),
+                    right.createValueSupplier(context),
+                    function,
+                    SerialEmitter.createEmitter(context, output));
         };
     }
 

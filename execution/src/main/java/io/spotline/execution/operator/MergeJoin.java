@@ -1,19 +1,37 @@
 package io.spotline.execution.operator;
 
+import io.spotline.execution.task.ClassSpecializer;
+import io.spotline.format.codec.Codec;
 import java.util.ArrayList;
 import java.util.List;
 
-/** For each key, pairs each left record with the right records in order. */
+/**
+ * For each key, pairs each left record with the right records in order. A {@link ClassSpecializer}
+ * template.
+ */
 final class MergeJoin<K, T, U> extends KeyedStep {
     private static final int MAX_DECODED_BYTES = 256 << 10;
 
-    private final JoinOutput<T, U, ?> output;
+    private final OperatorContext context;
+    private final JoinDefinition<T, U, ?> join;
+    private final JoinOutput<T, U> output;
+    private final Codec<T> leftCodec;
+    private final Codec<U> rightCodec;
     private final KeyedInput<K, T> left;
     private final KeyedInput<K, U> right;
     private final List<U> decodedRightValues = new ArrayList<>();
 
-    MergeJoin(JoinOutput<T, U, ?> output, KeyedInput<K, T> left, KeyedInput<K, U> right) {
+    MergeJoin(
+            OperatorContext context,
+            JoinDefinition<T, U, ?> join,
+            JoinOutput<T, U> output,
+            KeyedInput<K, T> left,
+            KeyedInput<K, U> right) {
         super(left, right);
+        this.context = context;
+        this.join = join;
+        leftCodec = left.getValueCodec();
+        rightCodec = right.getValueCodec();
         this.output = output;
         this.left = left;
         this.right = right;
@@ -21,10 +39,10 @@ final class MergeJoin<K, T, U> extends KeyedStep {
 
     @Override
     void emitResults(boolean isInLeft, boolean isInRight) {
-        JoinDefinition<T, U, ?> join = output.join();
+
         if (!isInRight) {
             while (!join.ignoresUnmatched() && left.nextValue()) {
-                output.emitUnmatched(left.decodeValue());
+                output.emitUnmatched(leftCodec.decode(left.openValue()));
             }
         } else if (isInLeft && join.joinPair() != null) {
             if (join.usesFirstMatchOnly() || right.getGroup().hasSingleEntry()) {
@@ -37,9 +55,9 @@ final class MergeJoin<K, T, U> extends KeyedStep {
 
     private void joinWithSingleValue() {
         right.nextValue();
-        U match = right.decodeValue();
+        U match = rightCodec.decode(right.openValue());
         while (left.nextValue()) {
-            output.emitPair(left.decodeValue(), match);
+            output.emitPair(leftCodec.decode(left.openValue()), match);
         }
     }
 
@@ -49,19 +67,19 @@ final class MergeJoin<K, T, U> extends KeyedStep {
         int decodedBytes = 0;
         while (decodedBytes <= MAX_DECODED_BYTES && right.nextValue()) {
             decodedBytes += right.getValueBytes();
-            decodedRightValues.add(right.decodeValue());
+            decodedRightValues.add(rightCodec.decode(right.openValue()));
         }
         while (left.nextValue()) {
-            T record = left.decodeValue();
+            T record = leftCodec.decode(left.openValue());
             if (decodedBytes <= MAX_DECODED_BYTES) {
                 for (int index = 0; index < decodedRightValues.size(); index++) {
                     output.emitPair(record, decodedRightValues.get(index));
                 }
             } else {
-                output.context().task().checkCancellation();
+                context.task().checkCancellation();
                 right.rewindValues();
                 while (right.nextValue()) {
-                    output.emitPair(record, right.decodeValue());
+                    output.emitPair(record, rightCodec.decode(right.openValue()));
                 }
             }
         }

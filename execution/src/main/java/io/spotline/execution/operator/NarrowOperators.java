@@ -17,54 +17,21 @@ public final class NarrowOperators {
     public static <T, R> OperatorFactory<T, R> createMap(
             Function<? super T, ? extends R> function) {
         return (context, output) ->
-                new Operator<>() {
-                    @Override
-                    public void emit(T record) {
-                        try {
-                            output.emit(requireRecord(function.apply(record)));
-                        } catch (Throwable cause) {
-                            context.rejectOrFail(record, cause);
-                        }
-                    }
-                };
+                context.specializeTemplate(MapOperator.class, context, function, output);
     }
 
     public static <T> OperatorFactory<T, T> createFilter(Predicate<? super T> predicate) {
         return (context, output) ->
-                new Operator<>() {
-                    @Override
-                    public void emit(T record) {
-                        try {
-                            if (predicate.test(record)) {
-                                output.emit(record);
-                            } else {
-                                context.task().recordActivity();
-                            }
-                        } catch (Throwable cause) {
-                            context.rejectOrFail(record, cause);
-                        }
-                    }
-                };
+                context.specializeTemplate(FilterOperator.class, context, predicate, output);
     }
 
     public static <T, R> OperatorFactory<T, R> createFlatMap(FlatMapFunction<T, R> function) {
         return (context, output) ->
-                new Operator<>() {
-                    private final SerialEmitter<R> emitter = new SerialEmitter<>(context, output);
-
-                    @Override
-                    public void emit(T record) {
-                        context.task().recordActivity();
-                        emitter.beginCall();
-                        try {
-                            function.apply(record, emitter);
-                        } catch (Throwable cause) {
-                            emitter.rejectOrFail(record, cause);
-                        } finally {
-                            emitter.endCall();
-                        }
-                    }
-                };
+                context.specializeTemplate(
+                        FlatMapOperator.class,
+                        context,
+                        function,
+                        SerialEmitter.createEmitter(context, output));
     }
 
     /** The processor may retain its records, so it receives copies of mutable ones. */
@@ -74,7 +41,7 @@ public final class NarrowOperators {
             PartitionProcessor<T, R> processor =
                     createProcessor.apply(context.task().getPartitionIndex());
             UnaryOperator<T> copier = Copiers.getCopier(inputType);
-            SerialEmitter<R> emitter = new SerialEmitter<>(context, output);
+            SerialEmitter<R> emitter = SerialEmitter.createEmitter(context, output);
             return new Operator<>() {
                 @Override
                 public void emit(T record) {

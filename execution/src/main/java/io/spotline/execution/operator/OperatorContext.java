@@ -1,6 +1,7 @@
 package io.spotline.execution.operator;
 
 import io.spotline.api.MalformedRecordException;
+import io.spotline.execution.task.ClassSpecializer;
 import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.TaskAbortException;
 import io.spotline.execution.task.TaskContext;
@@ -51,6 +52,12 @@ public record OperatorContext(
 
     public OperatorContext withRejection(Rejection newRejection) {
         return new OperatorContext(task, name, sideInputIndex, gate, isBehindCut, newRejection);
+    }
+
+    /** See {@link ClassSpecializer#createInstance}. */
+    @SuppressWarnings("TypeParameterUnusedInFormals")
+    <T> T specializeTemplate(Class<?> template, @Nullable Object... arguments) {
+        return task.getSpecializer().createInstance(template, arguments);
     }
 
     /** Returns if {@code cause} marks {@code record} as bad, and the job allows that. */

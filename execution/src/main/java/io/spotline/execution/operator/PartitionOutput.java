@@ -1,5 +1,6 @@
 package io.spotline.execution.operator;
 
+import io.spotline.execution.task.ClassSpecializer;
 import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.Codecs;
@@ -7,7 +8,10 @@ import io.spotline.format.partition.PartitionWriter;
 import java.io.IOException;
 import java.util.List;
 
-/** The output of a PARTITIONED stage: plain records, and the summaries that consumers need. */
+/**
+ * The output of a PARTITIONED stage: plain records, and the summaries that consumers need. A {@link
+ * ClassSpecializer} template.
+ */
 public final class PartitionOutput<T> extends Operator<T> {
     private static final int FLUSH_BYTES = 60 << 10;
     private static final int SUMMARY_BUCKET_INDEX = 1;
@@ -19,10 +23,10 @@ public final class PartitionOutput<T> extends Operator<T> {
     private final ByteWriter buffer = new ByteWriter();
     private long recordCount;
 
-    public PartitionOutput(
-            OperatorContext context, Class<T> type, List<Summaries.Definition<T>> summaries) {
+    PartitionOutput(
+            OperatorContext context, Codec<T> codec, List<Summaries.Definition<T>> summaries) {
         this.context = context;
-        this.codec = Codecs.getCodec(type);
+        this.codec = codec;
         this.collectors =
                 summaries.stream()
                         .map(summary -> new Summaries.Collector<>(context.task(), summary))
@@ -32,6 +36,12 @@ public final class PartitionOutput<T> extends Operator<T> {
         } catch (IOException exception) {
             throw context.task().recordIoFailure(exception);
         }
+    }
+
+    public static <T> Operator<T> createOutput(
+            OperatorContext context, Class<T> type, List<Summaries.Definition<T>> summaries) {
+        return context.specializeTemplate(
+                PartitionOutput.class, context, Codecs.getCodec(type), summaries);
     }
 
     @Override

@@ -42,7 +42,8 @@ public record PartitionedLookup<T, K, V>(
     public OutputFactory<T> createRequestOutput() {
         return context ->
                 new BucketOutput<>(context) {
-                    private final KeyEncoder<K, V> keyEncoder = new KeyEncoder<>(getRequestKey());
+                    private final KeyEncoder<K, V> keyEncoder =
+                            KeyEncoder.createEncoder(getRequestKey());
                     private final Codec<Integer> indexCodec = Codecs.getCodec(Integer.class);
                     private final Integer taskIndex = context.task().getPartitionIndex();
                     private final KeyTable recentKeys = new KeyTable();

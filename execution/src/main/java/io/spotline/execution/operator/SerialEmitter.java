@@ -15,16 +15,16 @@ import java.util.concurrent.locks.ReentrantLock;
  * <p>Its lock is biased: the function's caller needs no atomic instruction until another thread
  * emits. See journal/repeated-execution.md.
  */
-public final class SerialEmitter<T> implements Emitter<T> {
+public abstract class SerialEmitter<T> implements Emitter<T> {
     private static final long REVOCATION_POLL_NANOS = 50_000;
     private static final VarHandle IS_IN_CALL = findFlag("isInCall");
     private static final VarHandle IS_HELD_BY_CALLER = findFlag("isHeldByCaller");
 
     private final OperatorContext context;
-    private final Emitter<T> output;
+
     private final ReentrantLock sharedLock = new ReentrantLock();
     private Thread caller = Thread.currentThread();
-    private boolean hasEmittedInCall;
+    boolean hasEmittedInCall;
 
     /** Whether the bias is revoked, after which all threads take {@link #sharedLock}. */
     private volatile boolean isShared;
@@ -35,14 +35,17 @@ public final class SerialEmitter<T> implements Emitter<T> {
     @SuppressWarnings("UnusedVariable") // Accessed through IS_HELD_BY_CALLER.
     private boolean isHeldByCaller;
 
-    public SerialEmitter(OperatorContext context, Emitter<T> output) {
+    SerialEmitter(OperatorContext context) {
         this.context = context;
-        this.output = output;
+    }
+
+    public static <T> SerialEmitter<T> createEmitter(OperatorContext context, Emitter<T> output) {
+        return context.specializeTemplate(ForwardingEmitter.class, context, output);
     }
 
     /** Call before job code receives this emitter. */
     @SuppressWarnings("ReferenceEquality")
-    public void beginCall() {
+    public final void beginCall() {
         // The comparison avoids a garbage collector barrier for each record.
         if (caller != Thread.currentThread()) {
             caller = Thread.currentThread();
@@ -53,7 +56,7 @@ public final class SerialEmitter<T> implements Emitter<T> {
 
     /** Call when the job code has returned or thrown. Waits for another thread's current record. */
     @SuppressWarnings("LockNotBeforeTry")
-    public void endCall() {
+    public final void endCall() {
         IS_IN_CALL.setOpaque(this, false);
         if (isShared) {
             sharedLock.lock();
@@ -80,29 +83,14 @@ public final class SerialEmitter<T> implements Emitter<T> {
         context.rejectOrFail(record, cause);
     }
 
-    @Override
-    public void emit(T record) {
-        boolean isBiased = acquireLock();
-        try {
-            hasEmittedInCall = true;
-            if (isBiased) {
-                output.emit(record);
-            } else {
-                emitFromAnyThread(record);
-            }
-        } finally {
-            releaseLock(isBiased);
-        }
-    }
-
-    private void emitFromAnyThread(T record) {
+    final void emitFromAnyThread(Emitter<T> output, T record) {
         SideOutputCollector.runWithCollector(
                 context.task().getSideOutput(), () -> output.emit(record));
     }
 
     /** Returns the argument for {@link #releaseLock}. */
     @SuppressWarnings("ReferenceEquality")
-    boolean acquireLock() {
+    final boolean acquireLock() {
         if (caller == Thread.currentThread()) {
             IS_HELD_BY_CALLER.setOpaque(this, true);
             if (!isShared && isInCall) {
@@ -114,7 +102,7 @@ public final class SerialEmitter<T> implements Emitter<T> {
         return false;
     }
 
-    void releaseLock(boolean isBiased) {
+    final void releaseLock(boolean isBiased) {
         if (isBiased) {
             IS_HELD_BY_CALLER.setRelease(this, false);
         } else {

@@ -1,6 +1,5 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.RangeBoundaries;
 import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.codec.Codec;
@@ -16,28 +15,17 @@ public final class ShuffleOutputs {
     private ShuffleOutputs() {}
 
     public static <K, T> OutputFactory<T> createHashOutput(KeyDefinition<K, T> key) {
-        return context -> {
-            KeyEncoder<K, T> keyEncoder = new KeyEncoder<>(key);
-            Codec<T> codec = Codecs.getCodec(key.recordType());
-            return new BucketOutput<>(context) {
-                @Override
-                public void emit(T record) {
-                    context.task().recordActivity();
-                    try {
-                        buckets.appendByHash(keyEncoder.encodeKeyAndOrderOf(record), codec, record);
-                    } catch (Throwable cause) {
-                        throw context.recordFailure(record, cause);
-                    }
-                }
-            };
-        };
+        return context ->
+                context.specializeTemplate(
+                        HashOutput.class,
+                        context,
+                        KeyEncoder.createEncoder(context, key),
+                        Codecs.getCodec(key.recordType()));
     }
 
     /** The side input is the output of {@link Summaries#createQuantileReader}. */
     public static <K, T> OutputFactory<T> createRangeOutput(KeyDefinition<K, T> key) {
         return context -> {
-            KeyEncoder<K, T> keyEncoder = new KeyEncoder<>(key);
-            Codec<T> codec = Codecs.getCodec(key.recordType());
             StageLayout layout = context.task().getTask().getLayout();
             RangeBoundaries boundaries =
                     new RangeBoundaries(
@@ -45,18 +33,12 @@ public final class ShuffleOutputs {
                             context.getSharedTable(key, () -> Summaries.readQuantiles(context)),
                             layout.getBucketCount(),
                             (double) context.task().getPartitionIndex() / layout.getTaskCount());
-            return new BucketOutput<>(context) {
-                @Override
-                public void emit(T record) {
-                    context.task().recordActivity();
-                    try {
-                        EntryBuilder entry = keyEncoder.encodeEntry(record, codec);
-                        buckets.appendEntry(boundaries.findBucket(entry), entry);
-                    } catch (Throwable cause) {
-                        throw context.recordFailure(record, cause);
-                    }
-                }
-            };
+            return context.specializeTemplate(
+                    RangeOutput.class,
+                    context,
+                    KeyEncoder.createEncoder(context, key),
+                    Codecs.getCodec(key.recordType()),
+                    boundaries);
         };
     }
 

@@ -7,7 +7,6 @@ import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskContext;
-import io.spotline.format.codec.ByteReader;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.Codecs;
 import io.spotline.format.parquet.read.ParquetInput;
@@ -26,6 +25,7 @@ import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The readers that pass on records in stored order. */
@@ -122,7 +122,7 @@ public final class StageReaders {
         List<SegmentReader> segments = task.openInput(inputIndex);
         int[] taskIndexes = task.getEnvironment().getSegmentTaskIndexes(inputIndex);
         if (taskIndexes == null) {
-            readSegments(segments, codec, layout, output);
+            readSegments(task, segments, codec, layout, output);
             return;
         }
         for (int first = 0, end = 0; first < segments.size(); first = end) {
@@ -130,6 +130,7 @@ public final class StageReaders {
                 end++;
             }
             readByBucket(
+                    task,
                     segments.subList(first, end),
                     task.getTask().getInputs(inputIndex),
                     codec,
@@ -142,18 +143,20 @@ public final class StageReaders {
      * Reads the segments of one partition in the order in which a single file has their records.
      */
     private static <T> void readByBucket(
+            TaskContext task,
             List<SegmentReader> segments,
             InputRange range,
             Codec<T> codec,
             @Nullable EntryLayout layout,
             Operator<T> output) {
+        ObjIntConsumer<byte[]> decoder = createDecoder(task, codec, layout, output);
         byte[] block = new byte[0];
         for (int bucket = range.getFirstBucket(); bucket < range.getEndBucket(); bucket++) {
             for (SegmentReader segment : segments) {
                 while (segment.hasBlockOf(bucket)) {
                     int length = segment.getRawLength();
                     block = segment.readBlock(block);
-                    decodeBlock(block, length, codec, layout, output);
+                    decoder.accept(block, length);
                 }
             }
         }
@@ -161,31 +164,25 @@ public final class StageReaders {
     }
 
     public static <T> void readSegments(
+            TaskContext task,
             List<SegmentReader> segments,
             Codec<T> codec,
             @Nullable EntryLayout layout,
             Operator<T> output) {
+        ObjIntConsumer<byte[]> decoder = createDecoder(task, codec, layout, output);
         byte[] block = new byte[0];
         for (SegmentReader segment : segments) {
             while (segment.hasBlock()) {
                 int length = segment.getRawLength();
                 block = segment.readBlock(block);
-                decodeBlock(block, length, codec, layout, output);
+                decoder.accept(block, length);
             }
         }
     }
 
-    private static <T> void decodeBlock(
-            byte[] block,
-            int length,
-            Codec<T> codec,
-            @Nullable EntryLayout layout,
-            Operator<T> output) {
-        ByteReader reader = new ByteReader();
-        for (int offset = 0; offset < length; offset = reader.getPosition()) {
-            reader.setSource(block, layout == null ? offset : layout.findValue(block, offset));
-            output.emit(codec.decode(reader));
-        }
+    private static <T> ObjIntConsumer<byte[]> createDecoder(
+            TaskContext task, Codec<T> codec, @Nullable EntryLayout layout, Operator<T> output) {
+        return task.getSpecializer().createInstance(BlockDecoder.class, codec, layout, output);
     }
 
     private static List<InputSplit> locateSplits(
@@ -223,7 +220,7 @@ public final class StageReaders {
             task.checkCancellation();
             task.setSourceUri(InputSplits.getLogicalUri(split));
             Emitter<T> output = createOutput.apply(split);
-            SerialEmitter<T> serialOutput = new SerialEmitter<>(context, output);
+            SerialEmitter<T> serialOutput = SerialEmitter.createEmitter(context, output);
             serialOutput.beginCall();
             try {
                 InputVerifier.verifySplit(

@@ -28,7 +28,7 @@ public final class UnchangedKeyInput<K, T> extends Operator<T> implements GroupS
             int sorterCount,
             Function<Operator<T>, KeyedStep> openProducer) {
         this.context = context;
-        this.keyEncoder = new KeyEncoder<>(key);
+        this.keyEncoder = KeyEncoder.createEncoder(key);
         this.codec = Codecs.getCodec(key.recordType());
         this.sorter = new EntrySorter(context.task(), key.getLayout(), sorterCount);
         this.producer = openProducer.apply(this);

@@ -42,7 +42,7 @@ public final class PipeOperator<T, R> extends Operator<T> {
 
         this.formatRecord = formatRecord;
         this.outputFormat = outputFormat;
-        this.output = new SerialEmitter<>(context, output);
+        this.output = SerialEmitter.createEmitter(context, output);
         context.task().registerResource(this::killCommand);
     }
 

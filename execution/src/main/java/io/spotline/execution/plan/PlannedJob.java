@@ -48,6 +48,7 @@ public final class PlannedJob implements LoadedJob {
     private final ClassLoader classLoader;
     private final Runnable releaseClasses;
     private final BroadcastCache broadcastCache = new BroadcastCache();
+    private final SpecializationPolicy specialization = new SpecializationPolicy();
     private final boolean digestsOperators;
     private final Set<String> unverifiedOperatorNames;
     private volatile boolean hasStartedTask;
@@ -352,6 +353,7 @@ public final class PlannedJob implements LoadedJob {
                         task,
                         environment,
                         broadcastCache);
+        context.setSpecializer(specialization.selectSpecializer(context));
         if (classLoader instanceof ReadProbes.Loader loader) {
             loader.getExternalReads().recordTaskStart();
         }
@@ -364,6 +366,7 @@ public final class PlannedJob implements LoadedJob {
         } finally {
             replaceContextClassLoader(previousLoader);
         }
+        specialization.recordTask(context);
         return context;
     }
 

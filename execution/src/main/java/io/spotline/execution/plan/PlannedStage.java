@@ -17,6 +17,7 @@ import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.RangeEnvironment;
 import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.format.codec.DeepCopiers;
 import io.spotline.plan.Positions;
 import io.spotline.protocol.message.Stage;
 import java.util.ArrayDeque;
@@ -126,7 +127,15 @@ record PlannedStage(
             Operator<Object> behindCut = chain.links.getFirst().operator;
             if (task.getPlanVersion() >= CutOperator.MIN_PLAN_VERSION
                     && behindCut.passesRecordsToJobCode()) {
-                chain.addLink(chain.currentName, new CutOperator<>(task, cutType, behindCut));
+                chain.addLink(
+                        chain.currentName,
+                        task.getSpecializer()
+                                .createInstance(
+                                        CutOperator.class,
+                                        task,
+                                        cutType,
+                                        DeepCopiers.getCopier(cutType),
+                                        behindCut));
             }
         } else {
             CutOperator.checkPlanVersion(task);
@@ -145,6 +154,7 @@ record PlannedStage(
             CutOperator.checkPlanVersion(task);
             chain.links.getLast().operator.releaseMemory();
             StageReaders.readSegments(
+                    task,
                     task.openPieces(task.awaitPieces(range)),
                     new PieceCodec<>(cutType),
                     null,
@@ -252,16 +262,17 @@ record PlannedStage(
             }
         }
 
-        @SuppressWarnings("unchecked")
         void addOrdinalGate() {
             if (gate != null && division != null) {
                 addLink(
                         currentName,
-                        new OrdinalGate<>(
-                                task,
-                                gate,
-                                (Class<Object>) division.digestedType(),
-                                links.getFirst().operator));
+                        task.getSpecializer()
+                                .createInstance(
+                                        OrdinalGate.class,
+                                        task,
+                                        gate,
+                                        division.digestedType(),
+                                        links.getFirst().operator));
             }
         }
 

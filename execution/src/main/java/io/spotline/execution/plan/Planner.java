@@ -250,7 +250,7 @@ final class Planner {
                 new StageBuilder(node, Summaries.createQuantileReader(node.nodeIndex));
         quantiles.addInput(addSummary(parent, node, key), INPUT_KIND_SUMMARY);
         OutputFactory<byte[]> quantileOutput =
-                context -> new PartitionOutput<>(context, byte[].class, List.of());
+                context -> PartitionOutput.createOutput(context, byte[].class, List.of());
         int quantileIndex =
                 addStage(
                         quantiles.buildStage(
@@ -425,7 +425,9 @@ final class Planner {
                             .setBroadcastLimitBytes(JoinFilter.RIGHT_LIMIT_BYTES)
                             .build());
             OutputFactory<JoinFilter.Bucket> output =
-                    context -> new PartitionOutput<>(context, JoinFilter.Bucket.class, List.of());
+                    context ->
+                            PartitionOutput.createOutput(
+                                    context, JoinFilter.Bucket.class, List.of());
             plan.filterStageIndex =
                     addStage(
                             stage.buildStage(
@@ -517,7 +519,7 @@ final class Planner {
             // Later consumers can still add summaries to this list.
             List<Summaries.Definition<Object>> summaries = plan.summaries;
             OutputFactory<Object> output =
-                    context -> new PartitionOutput<>(context, type, summaries);
+                    context -> PartitionOutput.createOutput(context, type, summaries);
             plan.stageIndex =
                     addStage(
                             stage.buildStage(

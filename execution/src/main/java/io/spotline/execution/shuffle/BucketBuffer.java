@@ -6,7 +6,6 @@ import io.spotline.execution.task.SpillFile;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.codec.Bytes;
-import io.spotline.format.codec.Encoder;
 import io.spotline.format.partition.PartitionWriter;
 import io.spotline.protocol.message.PartitionInfo;
 import java.io.IOException;
@@ -98,14 +97,24 @@ public final class BucketBuffer {
                 bucketIndex, entry.getBuffer(), entry.getEntryOffset(), entry.getEntryLength());
     }
 
-    /** Completes the entry whose key and order {@code entry} has, in the bucket of its hash. */
-    public <V> void appendByHash(EntryBuilder entry, Encoder<V> encoder, V value) {
+    /**
+     * Returns the writer for the value of the entry whose key and order {@code entry} has. After
+     * one value, the caller calls {@link #appendByHash}.
+     */
+    public ByteWriter beginValue(EntryBuilder entry) {
+        if (!entry.hasOnlyLongKey()) {
+            return entry.beginValue();
+        }
+        selectStaging(true);
+        return staging;
+    }
+
+    /** Completes the entry of {@link #beginValue}, in the bucket of its hash. */
+    public void appendByHash(EntryBuilder entry) {
         if (entry.hasOnlyLongKey()) {
-            selectStaging(true);
-            encoder.encode(staging, value);
             endStagedRecord(entry.getKeyWord());
         } else {
-            entry.finishEntry(encoder, value);
+            entry.endValue();
             appendEntry(findBucket(entry.getPrefix()), entry);
         }
     }

@@ -33,8 +33,17 @@ public final class EntryBuilder {
     }
 
     public <K> void setEncodedKey(Encoder<K> encoder, K key) {
+        encoder.encode(beginKey(), key);
+        endKey();
+    }
+
+    /** Returns the writer for a key's encoding, after which the caller calls {@link #endKey}. */
+    public ByteWriter beginKey() {
         writer.setPosition(CONTENT_OFFSET);
-        encoder.encode(writer, key);
+        return writer;
+    }
+
+    public void endKey() {
         valueOffset = writer.getPosition();
         keyLength = valueOffset - CONTENT_OFFSET;
         keyWord = layout.computePrefix(writer.getBuffer(), CONTENT_OFFSET, keyLength);
@@ -81,8 +90,19 @@ public final class EntryBuilder {
 
     /** Completes the entry. A further call builds another entry with the same key and order. */
     public <V> void finishEntry(Encoder<V> encoder, V value) {
+        encoder.encode(beginValue(), value);
+        endValue();
+    }
+
+    /**
+     * Returns the writer for the value's encoding, after which the caller calls {@link #endValue}.
+     */
+    public ByteWriter beginValue() {
         writer.setPosition(valueOffset);
-        encoder.encode(writer, value);
+        return writer;
+    }
+
+    public void endValue() {
         byte[] data = writer.getBuffer();
         int endOffset = writer.getPosition();
         int offset = CONTENT_OFFSET;

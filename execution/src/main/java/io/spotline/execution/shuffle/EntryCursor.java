@@ -45,13 +45,18 @@ public final class EntryCursor {
     }
 
     public <T> T decodeValue(Codec<T> codec) {
+        return codec.decode(openValue());
+    }
+
+    /** Returns a reader at the current value. */
+    public ByteReader openValue() {
         if (group.valueDistance != EntryList.NO_DISTANCE && !isInSpillFile) {
             reader.setSource(group.data, entryOffset + group.valueDistance);
         } else {
             byte[] data = getData();
             reader.setSource(data, group.layout.findValue(data, entryOffset));
         }
-        return codec.decode(reader);
+        return reader;
     }
 
     @SuppressWarnings("NullAway") // The caller has checked group.spillFile.

@@ -5,7 +5,6 @@ import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.ByteReader;
 import io.spotline.format.codec.Bytes;
-import io.spotline.format.codec.Codec;
 import java.util.Arrays;
 
 /** Entries in one array, in the order of their addition, with the offset and prefix of each. */
@@ -23,6 +22,7 @@ public final class EntryList {
         final RadixSorter sorter = new RadixSorter();
     }
 
+    private final TaskContext context;
     final EntryLayout layout;
     final Buffers buffers;
     int dataLength;
@@ -34,6 +34,7 @@ public final class EntryList {
     private final ByteReader reader = new ByteReader();
 
     public EntryList(TaskContext context, EntryLayout layout) {
+        this.context = context;
         this.layout = layout;
         this.buffers = BUFFER_POOL.borrowBuffer(context);
     }
@@ -46,7 +47,8 @@ public final class EntryList {
         return (int) buffers.offsets[index];
     }
 
-    public <T> T decodeValue(int index, Codec<T> codec) {
+    /** Returns a reader at the value of an entry. */
+    public ByteReader openValue(int index) {
         byte[] data = buffers.data;
         int offset = getEntryOffset(index);
         reader.setSource(
@@ -54,7 +56,7 @@ public final class EntryList {
                 valueDistance != NO_DISTANCE
                         ? offset + valueDistance
                         : layout.findValue(data, offset));
-        return codec.decode(reader);
+        return reader;
     }
 
     public void clearEntries() {
@@ -65,7 +67,9 @@ public final class EntryList {
     public void addBlock(SegmentReader segment) {
         int length = segment.getRawLength();
         segment.readBlock(reserveData(length), dataLength);
+        int previousCount = entryCount;
         indexEntries(dataLength + length);
+        context.countInputRecords(entryCount - previousCount);
     }
 
     void addEntry(byte[] source, int offset, int length) {

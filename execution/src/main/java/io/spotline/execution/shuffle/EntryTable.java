@@ -2,6 +2,7 @@ package io.spotline.execution.shuffle;
 
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.format.codec.ByteReader;
 import io.spotline.format.codec.Codec;
 import java.util.Arrays;
 import java.util.List;
@@ -108,14 +109,20 @@ public final class EntryTable<V> {
         return hasRepeatedKeys ? nextIndexes[index] : NO_ENTRY;
     }
 
+    /** Returns whether {@link #getRetainedValue} is faster than decoding a value again. */
+    public boolean retainsValues() {
+        return retainsValues;
+    }
+
+    public ByteReader openValue(int index) {
+        return entries.openValue(index);
+    }
+
     @SuppressWarnings("unchecked")
-    public V getValue(int index) {
-        if (!retainsValues) {
-            return entries.decodeValue(index, codec);
-        }
+    public V getRetainedValue(int index) {
         Object value = decodedValues[index];
         if (value == null) {
-            value = entries.decodeValue(index, codec);
+            value = codec.decode(entries.openValue(index));
             decodedValues[index] = value;
         }
         return (V) value;

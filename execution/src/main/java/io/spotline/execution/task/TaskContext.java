@@ -46,8 +46,10 @@ public final class TaskContext {
     private final BroadcastCache broadcastCache;
     private final PartitionInfo.Builder result;
     private final Deque<Closeable> resources = new ArrayDeque<>();
+    private ClassSpecializer specializer = ClassSpecializer.DISABLED;
     private @Nullable String sourceUri;
     private long positionCount;
+    private long inputRecordCount;
     private @Nullable SignalSentinel signalSentinel;
     private @Nullable SideOutputCollector sideOutput;
     private Supplier<Dependencies> digestFunctionReads = Dependencies::new;
@@ -87,6 +89,15 @@ public final class TaskContext {
 
     public TaskEnvironment getEnvironment() {
         return environment;
+    }
+
+    public ClassSpecializer getSpecializer() {
+        return specializer;
+    }
+
+    /** Call before the operators are created. */
+    public void setSpecializer(ClassSpecializer specializer) {
+        this.specializer = specializer;
     }
 
     public BroadcastCache getBroadcastCache() {
@@ -253,6 +264,16 @@ public final class TaskContext {
 
     public long getPositionCount() {
         return positionCount;
+    }
+
+    /** Call after reading a block of a partition. */
+    public void countInputRecords(int recordCount) {
+        inputRecordCount += recordCount;
+    }
+
+    /** Returns the records that the attempt has read, as far as they are counted, and written. */
+    public long estimateProcessedRecordCount() {
+        return Math.max(inputRecordCount, positionCount) + result.getRecordCount();
     }
 
     public Path createScratchFile() throws IOException {

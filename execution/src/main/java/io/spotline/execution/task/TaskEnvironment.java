@@ -106,4 +106,12 @@ public interface TaskEnvironment extends SourceEnvironment {
 
     /** Polled between batches of records. */
     boolean isCancelled();
+
+    /**
+     * Returns the number of records that a stage must be expected to process in this JVM before its
+     * operators are {@linkplain ClassSpecializer specialized}.
+     */
+    default long getMinSpecializedRecordCount() {
+        return 16_000_000;
+    }
 }

@@ -3,6 +3,7 @@ package io.spotline.execution.division;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.format.codec.DeepCopiers;
+import io.spotline.format.codec.HeapSizes;
 import java.time.DayOfWeek;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -73,10 +74,10 @@ class CopyBudgetTest {
     }
 
     private static long countCopies(IntFunction<?> createRow) {
-        CopyBudget budget = new CopyBudget(createRow.apply(0).getClass(), FREE_BYTES);
+        CopyBudget budget = new CopyBudget(FREE_BYTES);
         return IntStream.range(0, ROW_COUNT)
                 .mapToObj(createRow)
-                .filter(budget::admitRecord)
+                .filter(row -> budget.admitRecord(row, HeapSizes.extrapolateBytes(row)))
                 .count();
     }
 }

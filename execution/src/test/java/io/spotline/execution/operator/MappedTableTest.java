@@ -36,7 +36,7 @@ class MappedTableTest {
 
     private final KeyDefinition<Long, Long> key =
             KeyDefinition.defineLongKey(Long.class, number -> number % KEY_COUNT, true);
-    private final KeyEncoder<Long, Long> keyEncoder = new KeyEncoder<>(key);
+    private final KeyEncoder<Long, Long> keyEncoder = KeyEncoder.createEncoder(key);
 
     @ParameterizedTest
     @ValueSource(strings = {"entries", "index"})

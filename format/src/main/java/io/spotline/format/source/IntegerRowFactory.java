@@ -2,20 +2,24 @@ package io.spotline.format.source;
 
 import static java.lang.invoke.MethodType.methodType;
 
+import io.spotline.format.codec.HiddenClassBuilder;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
-import java.lang.reflect.UndeclaredThrowableException;
 import java.util.Arrays;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a record whose components are all {@code long} or {@code int} from parsed columns. */
 final class IntegerRowFactory<T> {
-    private final MethodHandle createRecord;
+    private final BiFunction<long[], int[], T> createRecord;
 
-    private IntegerRowFactory(MethodHandle createRecord) {
-        this.createRecord = createRecord;
+    @SuppressWarnings("unchecked")
+    private IntegerRowFactory(Class<T> type, MethodHandle createRecord) {
+        this.createRecord =
+                HiddenClassBuilder.implementInterface(
+                        type.getSimpleName() + "RowFactory", BiFunction.class, createRecord);
     }
 
     /** Returns null if a component has another type. {@code constructor} is accessible. */
@@ -40,6 +44,7 @@ final class IntegerRowFactory<T> {
             readers[index] = MethodHandles.insertArguments(getValue, 0, index);
         }
         return new IntegerRowFactory<>(
+                constructor.getDeclaringClass(),
                 RecordHandles.composeConstructor(constructor, readers, long[].class, int[].class));
     }
 
@@ -47,16 +52,11 @@ final class IntegerRowFactory<T> {
      * Reads component {@code i} from {@code columns[fieldIndexes[i]]}. Returns null if a value is
      * out of range or the constructor throws, which {@link RowParser#parseRow} then describes.
      */
-    @SuppressWarnings("unchecked")
     @Nullable T tryCreateRecord(long[] columns, int[] fieldIndexes) {
         try {
-            return (T) (Object) createRecord.invokeExact(columns, fieldIndexes);
+            return createRecord.apply(columns, fieldIndexes);
         } catch (RuntimeException _) {
             return null;
-        } catch (Error error) {
-            throw error;
-        } catch (Throwable exception) {
-            throw new UndeclaredThrowableException(exception);
         }
     }
 

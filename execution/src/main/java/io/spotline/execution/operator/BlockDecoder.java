@@ -1,0 +1,33 @@
+package io.spotline.execution.operator;
+
+import io.spotline.execution.shuffle.EntryLayout;
+import io.spotline.execution.task.ClassSpecializer;
+import io.spotline.format.codec.ByteReader;
+import io.spotline.format.codec.Codec;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Emits the plain records of blocks or, if there is a layout, the values of their entries. A {@link
+ * ClassSpecializer} template.
+ */
+final class BlockDecoder<T> implements ObjIntConsumer<byte[]> {
+    private final Codec<T> codec;
+    private final @Nullable EntryLayout layout;
+    private final Operator<T> output;
+
+    BlockDecoder(Codec<T> codec, @Nullable EntryLayout layout, Operator<T> output) {
+        this.codec = codec;
+        this.layout = layout;
+        this.output = output;
+    }
+
+    @Override
+    public void accept(byte[] block, int length) {
+        ByteReader reader = new ByteReader();
+        for (int offset = 0; offset < length; offset = reader.getPosition()) {
+            reader.setSource(block, layout == null ? offset : layout.findValue(block, offset));
+            output.emit(codec.decode(reader));
+        }
+    }
+}
