@@ -37,6 +37,9 @@ final class S3Requests {
     private static final int MAX_PROBE_COUNT = 30;
     private static final int MIN_UPLOAD_PROBE_COUNT = 2;
     private static final long MIN_UPLOAD_BYTES_PER_SECOND = 1024;
+    // What the sockets of both ends can hold, and the lowest rate at which a first attempt waits.
+    private static final long MAX_BUFFERED_BYTES = 8 << 20;
+    private static final long MIN_BUFFERED_BYTES_PER_SECOND = 32 << 10;
     private static final Duration SLOW_STORE_DURATION = Duration.ofMinutes(10);
     // Long enough for a credentials endpoint to restart, or for a provider to refresh a token.
     private static final Duration CREDENTIALS_RETRY_TIMEOUT = Duration.ofSeconds(5);
@@ -66,6 +69,7 @@ final class S3Requests {
         private volatile long lastActivityNanos = System.nanoTime();
         private volatile boolean isCompletion;
         private volatile long uploadLength = -1;
+        private volatile long bufferedBytes;
         private volatile boolean hasCredentials;
 
         void recordActivity() {
@@ -76,6 +80,11 @@ final class S3Requests {
         void recordUploadActivity(long length) {
             uploadLength = length;
             recordActivity();
+        }
+
+        /** Records that {@code byteCount} further bytes of the body go to the socket. */
+        void recordSentBytes(int byteCount) {
+            bufferedBytes = Math.min(MAX_BUFFERED_BYTES, bufferedBytes + byteCount);
         }
 
         /**
@@ -196,10 +205,7 @@ final class S3Requests {
                     observedActivityNanos = progress.lastActivityNanos;
                     startNanos = observedActivityNanos;
                     probeCount = 0;
-                } else if (probeCount < computeProbeLimit(progress, isRetry)
-                        && ((progress.isCompletion && !isRetry)
-                                ? isObjectAbsent(uri)
-                                : isStoreResponding(uri))) {
+                } else if (mayStillSucceed(uri, progress, isRetry, probeCount)) {
                     startNanos = System.nanoTime();
                     probeCount++;
                     isExtended = true;
@@ -214,22 +220,32 @@ final class S3Requests {
     }
 
     /**
-     * Returns how often the stall timeout may be extended. A throttled store can take minutes to
-     * drain the socket buffers of an upload, which only a retry can distinguish from a lost reply.
+     * Returns whether to extend the stall timeout after {@code probeCount} extensions. A throttled
+     * store can take minutes to drain the socket buffers of an upload. A first attempt waits only
+     * while its object is absent, so that a lost reply costs one timeout.
      */
-    private long computeProbeLimit(Progress progress, boolean isRetry) {
+    private boolean mayStillSucceed(String uri, Progress progress, boolean isRetry, int probeCount)
+            throws InterruptedException {
+        if (probeCount >= MAX_PROBE_COUNT) {
+            return false;
+        }
         if (progress.isCompletion) {
-            return MAX_PROBE_COUNT;
+            return isRetry ? isStoreResponding(uri) : isObjectAbsent(uri);
         }
-        boolean isStoreSlow = slowStoreEndNanos - System.nanoTime() > 0;
-        if (progress.uploadLength < 0 || !(isRetry || isStoreSlow)) {
-            return 0;
+        if (progress.uploadLength >= 0 && (isRetry || slowStoreEndNanos - System.nanoTime() > 0)) {
+            return probeCount
+                            < MIN_UPLOAD_PROBE_COUNT
+                                    + countTimeouts(
+                                            progress.uploadLength, MIN_UPLOAD_BYTES_PER_SECOND)
+                    && isStoreResponding(uri);
         }
-        Duration transferTime =
-                Duration.ofSeconds(progress.uploadLength / MIN_UPLOAD_BYTES_PER_SECOND);
-        return Math.min(
-                MAX_PROBE_COUNT,
-                MIN_UPLOAD_PROBE_COUNT + transferTime.dividedBy(config.stallTimeout()));
+        return probeCount < countTimeouts(progress.bufferedBytes, MIN_BUFFERED_BYTES_PER_SECOND)
+                && isObjectAbsent(uri);
+    }
+
+    /** Returns how many stall timeouts the transfer of {@code byteCount} bytes takes. */
+    private long countTimeouts(long byteCount, long bytesPerSecond) {
+        return Duration.ofSeconds(byteCount / bytesPerSecond).dividedBy(config.stallTimeout());
     }
 
     private boolean isStoreResponding(String uri) throws InterruptedException {
@@ -243,7 +259,7 @@ final class S3Requests {
 
     /**
      * Returns whether the store answers, and does not show the object. Once it does, the reply to
-     * the completion is probably lost.
+     * the write is probably lost.
      */
     private boolean isObjectAbsent(String uri) throws InterruptedException {
         try {

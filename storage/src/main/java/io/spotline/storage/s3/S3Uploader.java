@@ -363,7 +363,9 @@ public final class S3Uploader {
         @Override
         public int read(byte[] buffer, int offset, int length) throws IOException {
             progress.recordUploadActivity(bodyLength);
-            return in.read(buffer, offset, length);
+            int byteCount = in.read(buffer, offset, length);
+            progress.recordSentBytes(Math.max(0, byteCount));
+            return byteCount;
         }
     }
 }

@@ -46,6 +46,19 @@ class StalledUploadTest extends StoreServerFixture {
     }
 
     @Test
+    void sendsAnUploadOnceThatWaitsBehindTheCap() throws Exception {
+        byte[] content = generateBytes(1_000_000);
+        restartServer(builder -> builder.addBandwidthCap(200_000));
+        try (ObjectStore client = createStoreWithTimeouts(STALL_TIMEOUT, StoreFixtures.TIMEOUT)) {
+            client.putBytes(URI_TEXT, content);
+        }
+        waitUntil("a PUT is logged", () -> !readRequestLog("PUT_OBJECT").isEmpty());
+        assertThat(readRequestLog("PUT_OBJECT"))
+                .singleElement()
+                .satisfies(entry -> assertThat(entry.get("replied").getAsBoolean()).isTrue());
+    }
+
+    @Test
     void repeatsAMultipartCompletionWithoutExtendingItsTimeout() throws Exception {
         Path file = Files.write(directory.resolve("file"), generateBytes(11 << 20));
         faults.addRule(createRule("POST", "object", Action.HOLD_AFTER).withSkip(1));
