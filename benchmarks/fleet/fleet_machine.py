@@ -119,6 +119,7 @@ def create_store_command(fleet: Fleet, run: Run, time_scale: float) -> list[str]
         f"--data-directory={fleet.work_directory / f'store-{shard_index}'}",
         f"--host={fleet.get_host(shard_index)}",
         f"--port={fleet.get_store_port(shard_index)}",
+        f"--request-log={fleet.work_directory / f'store-{shard_index}-requests.jsonl'}",
         *(f"--bucket={bucket}" for bucket in [INPUT_BUCKET, *buckets]),
     ]
     if time_scale:

@@ -26,7 +26,7 @@ record SlotTimes(JobRun job, Registration registration) {
         long micros = 0;
         for (RunningTask task : registration.getTasksList()) {
             if (task.getKey().getJobId() == job.id
-                    && !task.getIsPublishing()
+                    && !task.hasUploadBytes()
                     && !task.getAwaitsPieces()) {
                 micros +=
                         getCoreCount(task.getKey().getStageIndex())

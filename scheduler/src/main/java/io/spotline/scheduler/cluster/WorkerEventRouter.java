@@ -82,6 +82,8 @@ final class WorkerEventRouter {
             case PUBLISHING_ATTEMPT_ID ->
                     components.workerEvents.applyPublication(
                             worker, event.getPublishingAttemptId());
+            case UPLOAD_STARTED ->
+                    components.workerEvents.applyUpload(worker, event.getUploadStarted());
             case SLOW_FETCH, EVENT_NOT_SET -> {}
             case STORE_REACHABLE ->
                     components.health.recordStoreAccess(worker, event.getStoreReachable());

@@ -138,11 +138,7 @@ public final class DiskArbiter {
                 && job.awaitedJob == null
                 && job.runningStages.stream()
                         .flatMap(stage -> stage.attempts.stream())
-                        .noneMatch(
-                                attempt ->
-                                        attempt.hasStarted
-                                                && !attempt.isBlocked
-                                                && attempt.task.failures == null);
+                        .noneMatch(attempt -> attempt.isRunning() && attempt.task.failures == null);
     }
 
     /**

@@ -40,7 +40,9 @@ public final class AttemptClassifier {
     /** A task is divided only if moving it would take less than this fraction of its time. */
     private static final double MAX_MOVED_FRACTION = 0.5;
 
-    /** The class of an attempt that is not blocked, in ascending order of severity. */
+    /**
+     * The class of an attempt that is not blocked, or that uploads, in ascending order of severity.
+     */
     enum Status {
         /** On time, or slow in a way that a split relieves. */
         NORMAL,
@@ -63,6 +65,11 @@ public final class AttemptClassifier {
     }
 
     Status classifyAttempt(Attempt attempt) {
+        if (attempt.isUploading()) {
+            return attempt.worker.hasStoreQuarantine || attempts.isUploadOverdue(attempt)
+                    ? Status.STRAGGLING
+                    : Status.NORMAL;
+        }
         if (!attempt.hasStarted && attempt.task.awaitsScan()) {
             return Status.NORMAL;
         }
@@ -108,7 +115,7 @@ public final class AttemptClassifier {
         }
     }
 
-    /** A sink's attempt that has left its slot to upload is still load, so it is not a queue. */
+    /** A whole task that uses the store stays, because it may have prefetched its input. */
     private boolean isQueued(Attempt attempt) {
         if (attempt.hasStarted) {
             return false;
@@ -211,8 +218,6 @@ public final class AttemptClassifier {
                                                     || other.isAwaitingPieces
                                                     || !other.hasStarted);
         }
-        // Time spent waiting for a saturated store says nothing about the worker, and a duplicate
-        // would add to that load.
         boolean isTail =
                 stage.usesStore()
                         ? stage.attempts.size() * 20 <= stage.results.count + 20
@@ -226,6 +231,13 @@ public final class AttemptClassifier {
                         + (isTail
                                 ? STRAGGLER_FACTOR * expectedMicros
                                 : HANGING_FACTOR * stage.results.maxTaskMicros);
+        // Time spent waiting for a saturated store says nothing about the worker, and a duplicate
+        // would add to that load. Requests that share a cap end at about the same time.
+        if (attempt.isLimitedByStore()
+                && outbox.getNowMicros() - stage.progress.lastResultMicros
+                        <= Math.max(timeoutMicros, isTail ? 0 : MIN_HANGING_MICROS)) {
+            return false;
+        }
         return elapsedMicros > timeoutMicros
                 && (attempt.range.getFirst() > 0
                         || elapsedMicros

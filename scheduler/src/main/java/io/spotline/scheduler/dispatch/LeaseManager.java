@@ -69,6 +69,7 @@ public final class LeaseManager {
     private boolean suitsStage(WorkerState worker, StageRun stage) {
         return worker.acceptsTasks()
                 && worker.canLoadJob(stage.job)
+                && worker.hasRoomForOutput(stage)
                 && canFinishTask(worker, stage, outbox.getNowMicros())
                 && !hasJoinedTooLate(worker, stage)
                 && fleet.mayRunStage(worker, stage)

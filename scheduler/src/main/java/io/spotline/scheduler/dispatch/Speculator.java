@@ -22,7 +22,6 @@ public final class Speculator {
     /** Above this many expected silent losses per task time, idle slots duplicate the tail. */
     private static final double HEDGING_LOSS_COUNT = 0.15;
 
-    private static final double MAX_HEDGED_STORE_WAIT_FRACTION = 0.25;
     private static final int SCANS_PER_TASK_TIME = 32;
     private static final long MAX_SCAN_INTERVAL_MICROS = 500_000;
 
@@ -76,14 +75,15 @@ public final class Speculator {
                 if (stage.inputEdges.blocksAllTasks()) {
                     continue;
                 }
+                // A second attempt would only take the store's bandwidth from the first.
                 boolean isHedged =
                         job.policy != PolicyKind.LINEAGE
                                 && !stage.isDivisible()
-                                && !isLimitedByStore(stage)
+                                && !stage.isSink()
                                 && unannouncedRate * fleet.getWorkerCount() * meanMicros / 1e6
                                         > HEDGING_LOSS_COUNT;
                 for (Attempt attempt : stage.attempts) {
-                    if (attempt.isBlocked
+                    if ((attempt.isBlocked && !attempt.isUploading())
                             || attempt.isRepetition
                             || attempt.hasDuplicate()
                             || !attempt.task.partition.isRequired()) {
@@ -91,8 +91,7 @@ public final class Speculator {
                     }
                     if (isUrgent(attempt)) {
                         urgentAttempts.add(attempt);
-
-                    } else if (isHedged) {
+                    } else if (isHedged && !attempt.isLimitedByStore()) {
                         hedgedAttempts.add(attempt);
                     }
                 }
@@ -111,12 +110,9 @@ public final class Speculator {
 
     private boolean isUrgent(Attempt attempt) {
         return classifier.classifyAttempt(attempt) != Status.NORMAL
-                || endsAfterRevocation(attempt, attempt.task.stage.results.getMeanTaskMicros());
-    }
-
-    /** A second attempt would only take the store's bandwidth from the first. */
-    private static boolean isLimitedByStore(StageRun stage) {
-        return stage.isSink() || stage.counters.storeWaitFraction > MAX_HEDGED_STORE_WAIT_FRACTION;
+                || (!attempt.isUploading()
+                        && endsAfterRevocation(
+                                attempt, attempt.task.stage.results.getMeanTaskMicros()));
     }
 
     private void duplicateAttempt(Attempt attempt) {

@@ -165,8 +165,10 @@ public final class TaskDispatcher implements JobListener {
                             current.demand.isHeavy()
                                     ? chooseHeavyWorker(current, allowsQueueing)
                                     : chooseWorker(current, allowsQueueing);
-                    // Ordinary tasks can use the slots that are left beside heavy ones.
-                    if (worker == null && !current.demand.isHeavy()) {
+                    // Other tasks can use the slots that are left beside heavy ones or uploads.
+                    if (worker == null
+                            && !current.demand.isHeavy()
+                            && !(current.isSink() && fleet.hasIdleSlot())) {
                         return false;
                     }
                     if (worker != null && leaseTask(current, worker)) {

@@ -201,10 +201,6 @@ public final class FailureRule {
         return expectedWorkers.isMissingWorkerSince(job.submittedMicros)
                 || job.runningStages.stream()
                         .flatMap(stage -> stage.attempts.stream())
-                        .anyMatch(
-                                attempt ->
-                                        attempt.hasStarted
-                                                && !attempt.isBlocked
-                                                && attempt.task.failures == null);
+                        .anyMatch(attempt -> attempt.isRunning() && attempt.task.failures == null);
     }
 }

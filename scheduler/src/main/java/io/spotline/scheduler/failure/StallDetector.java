@@ -122,8 +122,7 @@ public final class StallDetector {
         boolean hasHeldSlot = attempt.hasStarted && attempt.slotEndMicros > attempt.startMicros;
         long ageMicros = outbox.getNowMicros() - attempt.progressMicros;
         boolean mayRepeatRequest = stage.job.progressClock.hasStoreFailure();
-        return !attempt.isBlocked
-                && (hasHeldSlot || isReadingSource)
+        return (attempt.isUploading() || (!attempt.isBlocked && (hasHeldSlot || isReadingSource)))
                 && (attempt.task.failures == null || ageMicros >= MIN_RETRY_MICROS)
                 && (!mayRepeatRequest || ageMicros >= MAX_REQUEST_RETRY_MICROS)
                 && !exceedsIdleTimeout(attempt);

@@ -16,6 +16,9 @@ enum Phase {
     static final int COUNT = values().length;
 
     static Phase findPhase(Attempt attempt) {
+        if (attempt.isUploading()) {
+            return OUTPUT;
+        }
         if (attempt.isAwaitingPieces) {
             return attempt.isBlocked ? AWAITING_PIECES : OUTPUT;
         }

@@ -16,6 +16,7 @@ import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.ImmutableLists;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.OutputUploads;
 import io.spotline.scheduler.model.Piece;
 import io.spotline.scheduler.model.Resources;
 import io.spotline.scheduler.model.StageGrid;
@@ -43,6 +44,7 @@ public final class Attempts {
     /** The attempts that have yet to be told that the split before theirs is scanned. */
     private final Set<Attempt> scanWaitingAttempts = new LinkedHashSet<>();
 
+    private final OutputUploads uploads = new OutputUploads();
     private int storeAttemptCount;
 
     public Attempts(
@@ -61,6 +63,12 @@ public final class Attempts {
     /** Returns whether any attempt reads input from the object store or writes output to it. */
     public boolean isStoreInUse() {
         return storeAttemptCount > 0;
+    }
+
+    /** Returns whether the upload of {@code attempt} is slow, and no other request explains it. */
+    public boolean isUploadOverdue(Attempt attempt) {
+        return storeAttemptCount == uploads.getUploadCount()
+                && uploads.isOverdue(attempt, outbox.getNowMicros());
     }
 
     /** The caller removes those that it tells. */
@@ -136,6 +144,7 @@ public final class Attempts {
                                 ? new Division.Gap(report.getRange(), 0, List.of())
                                 : Division.Gap.coverTask(task),
                         report.getInputsFetched());
+        attempt.isAdopted = true;
         // Whether it has a slot is unknown; assuming so keeps it from being moved.
         attempt.hasStarted = report.getInputsFetched();
         if (report.getIsScanned()) {
@@ -145,12 +154,15 @@ public final class Attempts {
         }
         attempt.progressMicros -= report.getSlotMicros();
         attempt.startMicros = attempt.progressMicros;
-        if (report.getIsPublishing() || report.getSlotMicros() == 0) {
+        if (report.getSlotMicros() == 0) {
             attempt.setSlotEnd(outbox.getNowMicros());
         }
         ledger.updatePhase(attempt);
         if (report.getAwaitsPieces()) {
             markAwaitingPieces(attempt);
+        }
+        if (report.hasUploadBytes()) {
+            markUploading(attempt, report.getUploadBytes());
         }
     }
 
@@ -230,6 +242,21 @@ public final class Attempts {
                 .forEach(this::cancelAttempt);
     }
 
+    /** Frees the slot of {@code attempt}, and cancels the duplicates that would upload later. */
+    public void markUploading(Attempt attempt, long byteCount) {
+        if (attempt.isUploading()) {
+            return;
+        }
+        attempt.earlierSlotMicros = attempt.getSlotMicros(outbox.getNowMicros());
+        attempt.setSlotEnd(outbox.getNowMicros());
+        attempt.isOverdue = false;
+        uploads.addUpload(attempt, byteCount);
+        updateBlocking(attempt);
+        attempt.listDuplicates().stream()
+                .filter(other -> !other.isUploading())
+                .forEach(this::cancelAttempt);
+    }
+
     /**
      * Sends {@code pieces} to {@code head}, unless it can read them with what it was told before.
      */
@@ -271,11 +298,23 @@ public final class Attempts {
         return parts.isEmpty() ? message : message.setSideOutput(SideOutputs.sumParts(parts));
     }
 
+    /** Removes an attempt that has written its task's partition. */
+    public void finishAttempt(Attempt attempt) {
+        if (attempt.isUploading()) {
+            uploads.recordSuccess(attempt, outbox.getNowMicros());
+        }
+        attempt.task.stage.progress.lastResultMicros = outbox.getNowMicros();
+        removeAttempt(attempt);
+    }
+
     public void removeAttempt(Attempt attempt) {
         Task task = attempt.task;
         StageRun stage = task.stage;
         ledger.removeAttempt(attempt);
         setBlocked(attempt, true);
+        if (attempt.isUploading()) {
+            uploads.removeUpload(attempt, outbox.getNowMicros());
+        }
         attempt.worker.attemptsById.remove(attempt.id);
         task.attempts = ImmutableLists.removeElement(task.attempts, attempt);
         stage.attempts.remove(attempt);
@@ -368,10 +407,11 @@ public final class Attempts {
     private void updateBlocking(Attempt attempt) {
         setBlocked(
                 attempt,
-                attempt.isAwaitingPieces
-                        ? attempt.sentPieces.isEmpty()
-                        : attempt.needsInputs()
-                                && attempt.task.stage.inputEdges.blocksTask(attempt.task));
+                attempt.isUploading()
+                        || (attempt.isAwaitingPieces
+                                ? attempt.sentPieces.isEmpty()
+                                : attempt.needsInputs()
+                                        && attempt.task.stage.inputEdges.blocksTask(attempt.task)));
     }
 
     private void setBlocked(Attempt attempt, boolean isBlocked) {

@@ -14,6 +14,7 @@ import io.spotline.protocol.message.TaskSucceeded;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.protocol.message.UploadStarted;
 import io.spotline.scheduler.disk.DiskReclaimer;
 import io.spotline.scheduler.dispatch.CommandRepeater;
 import io.spotline.scheduler.dispatch.DeterminismVerifier;
@@ -207,6 +208,13 @@ public final class WorkerEvents {
         }
     }
 
+    public void applyUpload(WorkerState worker, UploadStarted upload) {
+        Attempt attempt = worker.attemptsById.get(upload.getAttemptId());
+        if (attempt != null) {
+            attempts.markUploading(attempt, upload.getByteCount());
+        }
+    }
+
     private JobRun.@Nullable CancelledAttempt removeCancelledAttempt(long attemptId) {
         return jobsById.values().stream()
                 .map(job -> job.cancelledAttemptsById.remove(attemptId))
@@ -300,7 +308,7 @@ public final class WorkerEvents {
             return;
         }
         if (attempt != null) {
-            attempts.removeAttempt(attempt);
+            attempts.finishAttempt(attempt);
             long reusedMicros = divisions.consumePieces(attempt);
             if (partition.hasResult) {
                 stage.addRecomputedMicros(result.getPartition().getComputeMicros() - reusedMicros);

@@ -27,10 +27,13 @@ public final class Attempt {
     public boolean hasStarted;
 
     /**
-     * Whether the attempt waits for a lost partition or for pieces. A blocked attempt does not
-     * count as load.
+     * Whether the attempt waits for a lost partition, for pieces or for its upload. A blocked
+     * attempt does not count as load.
      */
     public boolean isBlocked;
+
+    /** The size of the sink part that the attempt uploads; negative before that. */
+    long uploadBytes = -1;
 
     /** The positions that the attempt has yet to store. */
     public PositionRange range;
@@ -63,6 +66,9 @@ public final class Attempt {
     public long slotEndMicros = Long.MAX_VALUE;
 
     public boolean wasDuplicated;
+
+    /** Whether an earlier leader has leased the attempt. */
+    public boolean isAdopted;
 
     /** Whether the attempt repeats a task whose result exists, only to compare the digests. */
     public boolean isRepetition;
@@ -100,6 +106,20 @@ public final class Attempt {
     /** Returns whether the attempt writes the task's partition, rather than pieces. */
     public boolean isHead() {
         return !publishesRuns && range.getFirst() == task.range.getFirst();
+    }
+
+    public boolean isUploading() {
+        return uploadBytes >= 0;
+    }
+
+    /** Returns whether the attempt probably spends much of its time in requests to the store. */
+    public boolean isLimitedByStore() {
+        return task.stage.isLimitedByStore() || (task.stage.sourceBytes > 0 && !hasStarted);
+    }
+
+    /** Returns whether the attempt computes or uploads. */
+    public boolean isRunning() {
+        return isUploading() || (hasStarted && !isBlocked);
     }
 
     public boolean isPartial() {

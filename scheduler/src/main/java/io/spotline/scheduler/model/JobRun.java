@@ -131,6 +131,9 @@ public final class JobRun {
     /** The stored size of the first results of all tasks, except those of sinks. */
     public long writtenBytes;
 
+    /** The highest rate of one upload of a sink part. */
+    double maxUploadBytesPerSecond = OutputUploads.MIN_BYTES_PER_SECOND;
+
     public double nextForecastSeconds;
 
     /** The stage in use after which the policy's next evaluation continues. */

@@ -8,6 +8,10 @@ public final class StageProgress {
 
     // The times of the stage_resolved and stage_completed records.
     public long startMicros;
+
+    /** When this leader last received the result of a whole task; 0 before that. */
+    public long lastResultMicros;
+
     public long endMicros;
 
     /** The number of stages of the job that were completed before this one. */

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one stage of a running job. */
 public final class StageRun {
+    private static final double MAX_STORE_WAIT_FRACTION = 0.25;
+
     public final JobRun job;
     public final int index;
     public final Stage plan;
@@ -360,6 +362,11 @@ public final class StageRun {
     /** Returns whether the stage's tasks read or write the object store. */
     public boolean usesStore() {
         return isSink() || plan.getWritesSegments() || !plan.getSource().getGlob().isEmpty();
+    }
+
+    /** Returns whether the stage's tasks probably wait for the store in their slots. */
+    public boolean isLimitedByStore() {
+        return plan.getWritesSegments() || counters.storeWaitFraction > MAX_STORE_WAIT_FRACTION;
     }
 
     /** Returns whether a task uses the store, or may find the job's jar only there. */

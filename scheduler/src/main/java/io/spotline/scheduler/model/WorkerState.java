@@ -95,6 +95,9 @@ public final class WorkerState {
     /** The slots of the attempts that are not blocked; see {@link HeavyLoad#addAttempts}. */
     public int load;
 
+    /** The attempts that upload a sink part. They are no load. */
+    int uploadCount;
+
     public long storedBytes;
 
     /** The part of {@link #storedBytes} in pieces that a head reads. */
@@ -183,6 +186,11 @@ public final class WorkerState {
     public boolean canHoldTask(StageRun stage) {
         return (!stage.demand.isHeavy() || stage.demand.countAttempts(capacity) > 0)
                 && (environmentFault.isEmpty() || !stage.plan.getUsesEnvironment());
+    }
+
+    /** Bounds the parts that wait on the worker's disk, and that its loss would discard. */
+    public boolean hasRoomForOutput(StageRun stage) {
+        return !stage.isSink() || uploadCount < slotCount;
     }
 
     /** Returns whether the worker is probably still compiling its data path. */

@@ -173,7 +173,7 @@ class ComputeAccountingTest {
     @Test
     void countsNoWaitOfAnAdoptedAttemptWithoutASlot() {
         Registration.Builder registration = describeRunningTask(20);
-        registration.getTasksBuilder(0).setIsPublishing(true);
+        registration.getTasksBuilder(0).setUploadBytes(1000);
         cluster.replaceLeader();
         cluster.registerWorker(registration);
         cluster.advanceTime(30 * SECOND_MICROS);

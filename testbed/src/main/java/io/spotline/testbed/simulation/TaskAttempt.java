@@ -111,6 +111,9 @@ final class TaskAttempt {
                                 phase == Phase.COMPUTING
                                         ? nowMicros - slotStartMicros
                                         : computeMicros);
+        if (phase == Phase.UPLOADING) {
+            task.setUploadBytes(partition.storedBytes);
+        }
         PositionRange range = getOpenRange();
         if (!range.equals(Positions.WHOLE_TASK)) {
             task.setRange(range).setAwaitsPieces(phase.compareTo(Phase.COMPUTING) > 0);

@@ -13,6 +13,7 @@ import io.spotline.protocol.message.SplitRequest;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TaskSucceeded;
+import io.spotline.protocol.message.UploadStarted;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.testbed.simulation.TaskAttempt.Phase;
 import java.util.Collection;
@@ -418,7 +419,11 @@ final class TaskRunner {
         if (attempt.partition.isSinkPart()) {
             attempt.phase = Phase.UPLOADING;
             worker.reportEvent(
-                    WorkerEvent.newBuilder().setPublishingAttemptId(attempt.spec.getAttemptId()));
+                    WorkerEvent.newBuilder()
+                            .setUploadStarted(
+                                    UploadStarted.newBuilder()
+                                            .setAttemptId(attempt.spec.getAttemptId())
+                                            .setByteCount(attempt.partition.storedBytes)));
             startStoreRequest(
                     attempt,
                     cluster.store.mainCap.getShard(attempt.spec.getAttemptId()),

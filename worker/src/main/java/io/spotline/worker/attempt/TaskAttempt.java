@@ -23,6 +23,7 @@ import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TaskSucceeded;
+import io.spotline.protocol.message.UploadStarted;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.object.VersionDigests;
@@ -116,6 +117,7 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
     private @Nullable InputScanner sourceScanner;
 
     private long computeMicros;
+    private long uploadBytes;
     private final long leaseNanos = System.nanoTime();
     private long fetchMicros;
     private volatile long slotStartNanos;
@@ -172,9 +174,11 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                                 phase == Phase.UPLOADING || slotStartNanos == 0
                                         ? computeMicros
                                         : measureSlotMicros())
-                        .setIsPublishing(phase == Phase.UPLOADING)
                         .setAwaitsPieces(isAwaitingPieces)
                         .setPublishesRuns(spec.getPublishesRuns());
+        if (phase == Phase.UPLOADING) {
+            task.setUploadBytes(uploadBytes);
+        }
         if (pieces != null && !pieces.getOpenRange().equals(Positions.WHOLE_TASK)) {
             task.setRange(pieces.getOpenRange());
         }
@@ -511,7 +515,13 @@ public final class TaskAttempt implements DiskMonitor.FileWriter, PieceExchange.
                 && !cancellation.isCancelled()
                 && outcome instanceof Outcome.Succeeded<PartitionInfo>(PartitionInfo info)) {
             phase = Phase.UPLOADING;
-            job.reportEvent(WorkerEvent.newBuilder().setPublishingAttemptId(spec.getAttemptId()));
+            uploadBytes = info.getStoredBytes();
+            job.reportEvent(
+                    WorkerEvent.newBuilder()
+                            .setUploadStarted(
+                                    UploadStarted.newBuilder()
+                                            .setAttemptId(spec.getAttemptId())
+                                            .setByteCount(uploadBytes)));
             runStep(() -> uploadPart(info), this::finishAttempt);
         } else {
             finishAttempt(outcome);
