@@ -123,9 +123,12 @@ def create_store_command(fleet: Fleet, run: Run, time_scale: float) -> list[str]
         *(f"--bucket={bucket}" for bucket in [INPUT_BUCKET, *buckets]),
     ]
     if time_scale:
-        cap = run.compute_store_cap(fleet.slot_count, time_scale) / fleet.store_count
+        cap = run.compute_store_cap(fleet.slot_count, time_scale)
         command += [f"--bandwidth={bucket}={cap}" for bucket in buckets]
         command += [f"--latency={0.1 / time_scale:.6f}"]
+        if shard_index > 0:
+            owner = f"http://{fleet.get_host(0)}:{fleet.get_store_port(0)}"
+            command += [f"--cap-owner={owner}"]
         if run.job not in HASHING_JOBS:
             command += [f"--bandwidth={INPUT_BUCKET}={10 * cap}"]
     return command

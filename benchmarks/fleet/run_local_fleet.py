@@ -50,13 +50,7 @@ def parse_command_line() -> argparse.Namespace:
     add("--workers", type=int, default=100, help="default %(default)s")
     add("--cores", type=int, default=1, help="slots per worker; default %(default)s")
     add("--data-divisor", type=int, default=10, help="default %(default)s")
-    add(
-        "--store-machines",
-        type=int,
-        default=2,
-        help="each has an equal share of the caps. With the default, %(default)s, a share is"
-        " that of the test fleet, which matters for the unscaled jar",
-    )
+    add("--store-machines", type=int, default=2, help="default %(default)s")
     add("--installation", type=Path, help="default: this checkout, which is built")
     add(
         "--run",

@@ -6,6 +6,7 @@ import io.spotline.storage.s3.S3Config;
 import io.spotline.testbed.store.StoreConfig;
 import io.spotline.testbed.store.StoreServer;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,6 +54,13 @@ final class StoreCommand implements Callable<Integer> {
             description = "One cap that these buckets share, or else all other buckets.")
     private List<String> bandwidthCaps = new ArrayList<>();
 
+    @Option(
+            names = "--cap-owner",
+            paramLabel = "URL",
+            description =
+                    "Another shard with the same --bandwidth options. All shards that name it share its caps.")
+    private @Nullable URI capOwner;
+
     @Option(names = "--latency", paramLabel = "DURATION", description = "Added to each request.")
     private Duration latency = Duration.ZERO;
 
@@ -70,6 +78,7 @@ final class StoreCommand implements Callable<Integer> {
         StoreConfig.Builder builder =
                 StoreConfig.createBuilder(dataDirectory, accessKey)
                         .setAddress(host, port)
+                        .setCapOwner(capOwner)
                         .setLatency(latency)
                         .setRequestLog(requestLog);
         bucketNames.forEach(builder::addBucket);

@@ -1,21 +1,20 @@
 package io.spotline.testbed.store;
 
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares one bandwidth cap among transfers. Each reserves the time for one quantum of bytes at the
  * end of a common schedule and waits for it, which amounts to round-robin.
  */
 final class BandwidthLimiter {
-    // How much unused time can be made up for. It absorbs late wake-ups on a busy machine.
-    private static final long BURST_NANOS = 20_000_000;
     private static final double MAX_QUANTUM_SECONDS = 0.005;
     private static final double ROUND_SECONDS = 0.2;
     private static final long MIN_QUANTUM_BYTES = 1 << 10;
@@ -27,8 +26,11 @@ final class BandwidthLimiter {
 
         private final Map<String, BandwidthLimiter> limitersByBucket = new HashMap<>();
         private final BandwidthLimiter defaultLimiter;
+        private final @Nullable ControlClient owner;
 
-        Registry(List<StoreConfig.BandwidthCap> caps) {
+        /** If there is an {@code owner}, its schedules replace those of this process. */
+        Registry(List<StoreConfig.BandwidthCap> caps, @Nullable ControlClient owner) {
+            this.owner = owner;
             for (StoreConfig.BandwidthCap cap : caps) {
                 var limiter = new BandwidthLimiter(cap.bytesPerSecond());
                 for (String bucket :
@@ -45,28 +47,48 @@ final class BandwidthLimiter {
         }
 
         Transfer startTransfer(String bucket) {
-            return limitersByBucket.getOrDefault(bucket, defaultLimiter).new Transfer();
+            BandwidthLimiter limiter = limitersByBucket.getOrDefault(bucket, defaultLimiter);
+            return limiter
+            .new Transfer(owner == null ? limiter.schedule : new CapSchedule.Remote(owner, bucket));
+        }
+
+        /** Handles a request of another shard; see {@link CapSchedule#reserveBytes}. */
+        long reserveBytes(String bucket, long byteCount) {
+            if (owner != null || byteCount < 0) {
+                throw new IllegalArgumentException(
+                        owner != null
+                                ? "this shard does not own the caps"
+                                : "byteCount=" + byteCount + " is negative");
+            }
+            return limitersByBucket
+                    .getOrDefault(bucket, defaultLimiter)
+                    .schedule
+                    .reserveBytes(byteCount);
         }
     }
 
     private final double bytesPerSecond;
-    private final AtomicLong scheduleEndNanos = new AtomicLong(System.nanoTime());
+    private final CapSchedule.Local schedule;
     private final AtomicInteger transferCount = new AtomicInteger();
 
     private BandwidthLimiter(double bytesPerSecond) {
         this.bytesPerSecond = bytesPerSecond;
+        schedule = new CapSchedule.Local(bytesPerSecond);
     }
 
     static Transfer startUncappedTransfer() {
-        return new BandwidthLimiter(Double.POSITIVE_INFINITY).new Transfer();
+        var limiter = new BandwidthLimiter(Double.POSITIVE_INFINITY);
+        return limiter.new Transfer(limiter.schedule);
     }
 
     /** The body of one request or reply. Not thread-safe. */
     final class Transfer implements AutoCloseable {
+        private final CapSchedule sharedSchedule;
         private long pendingBytes;
         private long totalBytes;
 
-        private Transfer() {
+        private Transfer(CapSchedule sharedSchedule) {
+            this.sharedSchedule = sharedSchedule;
             transferCount.incrementAndGet();
         }
 
@@ -78,7 +100,7 @@ final class BandwidthLimiter {
         }
 
         /** Counts bytes, and waits whenever they add up to a quantum. */
-        void recordBytes(long byteCount) throws InterruptedIOException {
+        void recordBytes(long byteCount) throws IOException {
             pendingBytes += byteCount;
             totalBytes += byteCount;
             if (pendingBytes >= getQuantumBytes()) {
@@ -87,16 +109,13 @@ final class BandwidthLimiter {
         }
 
         /** Waits until the cap allows all bytes recorded so far. */
-        void awaitRecordedBytes() throws InterruptedIOException {
-            long durationNanos = (long) (pendingBytes * 1e9 / bytesPerSecond);
+        void awaitRecordedBytes() throws IOException {
+            long byteCount = pendingBytes;
             pendingBytes = 0;
-            if (durationNanos == 0) {
+            if (byteCount == 0 || Double.isInfinite(bytesPerSecond)) {
                 return;
             }
-            long earliestStartNanos = System.nanoTime() - BURST_NANOS;
-            long endNanos =
-                    scheduleEndNanos.updateAndGet(
-                            end -> Math.max(end, earliestStartNanos) + durationNanos);
+            long endNanos = sharedSchedule.reserveBytes(byteCount) + System.nanoTime();
             for (long waitNanos; (waitNanos = endNanos - System.nanoTime()) > 0; ) {
                 LockSupport.parkNanos(waitNanos);
                 if (Thread.currentThread().isInterrupted()) {

@@ -1,5 +1,7 @@
 package io.spotline.testbed.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -102,7 +104,8 @@ final class RequestHandler {
                 entry.replied = true;
                 return isKeptAlive;
             } finally {
-                if (!entry.bucket.equals(FaultInjector.ENDPOINT_NAME)) {
+                if (!entry.bucket.equals(FaultInjector.ENDPOINT_NAME)
+                        && !entry.bucket.equals(CapSchedule.ENDPOINT_NAME)) {
                     requestLog.appendEntry(entry);
                 }
             }
@@ -114,9 +117,12 @@ final class RequestHandler {
                 entry.bucket = request.bucket();
                 entry.key = request.key();
                 signatureVerifier.verifyRequest(request);
-                return request.bucket().equals(FaultInjector.ENDPOINT_NAME)
-                        ? faults.handleControlRequest(request, receiveDocument(request))
-                        : applyRequest(request);
+                return switch (request.bucket()) {
+                    case FaultInjector.ENDPOINT_NAME ->
+                            faults.handleControlRequest(request, receiveDocument(request));
+                    case CapSchedule.ENDPOINT_NAME -> reserveBytes(request);
+                    default -> applyRequest(request);
+                };
             } catch (S3Error e) {
                 return S3Response.createError(e);
             } catch (IllegalArgumentException e) {
@@ -135,6 +141,13 @@ final class RequestHandler {
                 LOGGER.warn("{} /{}/{} failed", entry.method, entry.bucket, entry.key, e);
                 return S3Response.createError(new S3Error(500, "InternalError", e.toString()));
             }
+        }
+
+        private S3Response reserveBytes(S3Request request) throws IOException {
+            long byteCount = Long.parseLong(new String(receiveDocument(request), UTF_8));
+            long waitNanos = limiters.reserveBytes(request.key(), byteCount);
+            return S3Response.createDocument(
+                    200, "text/plain", Long.toString(waitNanos).getBytes(UTF_8));
         }
 
         private S3Response applyRequest(S3Request request)

@@ -1,6 +1,7 @@
 package io.spotline.testbed.store;
 
 import io.spotline.storage.s3.S3Config.AccessKey;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param accessKey the key with which every request must be signed
  * @param buckets created at the start unless they exist
  * @param mountedDirectories existing directories that are served in place, read-only, by bucket
+ * @param capOwner another shard with the same caps, whose bandwidth this one shares
  * @param latency added to every request
  * @param requestLog a file to which one JSON line per request is appended
  */
@@ -30,6 +32,7 @@ public record StoreConfig(
         Set<String> buckets,
         Map<String, Path> mountedDirectories,
         List<BandwidthCap> bandwidthCaps,
+        @Nullable URI capOwner,
         Duration latency,
         @Nullable Path requestLog) {
     /**
@@ -60,6 +63,7 @@ public record StoreConfig(
         private final List<BandwidthCap> bandwidthCaps = new ArrayList<>();
         private String host = "127.0.0.1";
         private int port;
+        private @Nullable URI capOwner;
         private Duration latency = Duration.ZERO;
         private @Nullable Path requestLog;
 
@@ -90,6 +94,16 @@ public record StoreConfig(
             return this;
         }
 
+        public Builder setCapOwner(@Nullable URI capOwner) {
+            if (capOwner != null
+                    && (!"http".equals(capOwner.getScheme()) || capOwner.getHost() == null)) {
+                throw new IllegalArgumentException(
+                        "capOwner=" + capOwner + " must have the form http://HOST:PORT");
+            }
+            this.capOwner = capOwner;
+            return this;
+        }
+
         public Builder setLatency(Duration latency) {
             this.latency = latency;
             return this;
@@ -109,6 +123,7 @@ public record StoreConfig(
                     Set.copyOf(buckets),
                     Map.copyOf(mountedDirectories),
                     List.copyOf(bandwidthCaps),
+                    capOwner,
                     latency,
                     requestLog);
         }

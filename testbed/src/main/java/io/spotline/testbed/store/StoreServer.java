@@ -20,6 +20,7 @@ import java.net.URI;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The S3-compatible stand-in for an object store. docs/reference/storage.md lists what it supports.
@@ -37,12 +38,17 @@ public final class StoreServer implements AutoCloseable {
     private final RequestLog requestLog;
     private final EventLoopGroup eventLoops;
     private final ExecutorService connectionThreads;
+    private final @Nullable ControlClient capOwner;
     private final int port;
 
     private StoreServer(StoreConfig config, Buckets buckets) throws IOException {
         this.config = config;
         this.buckets = buckets;
-        var limiters = new BandwidthLimiter.Registry(config.bandwidthCaps());
+        capOwner =
+                config.capOwner() == null
+                        ? null
+                        : new ControlClient(config.capOwner(), config.accessKey());
+        var limiters = new BandwidthLimiter.Registry(config.bandwidthCaps(), capOwner);
         var operations =
                 new S3Operations(buckets, new MultipartUploads(config.directory(), buckets));
         requestLog = new RequestLog(config.requestLog());
@@ -108,6 +114,9 @@ public final class StoreServer implements AutoCloseable {
         eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
         connectionThreads.shutdownNow();
         connectionThreads.close();
+        if (capOwner != null) {
+            capOwner.close();
+        }
         requestLog.close();
         buckets.close();
     }
