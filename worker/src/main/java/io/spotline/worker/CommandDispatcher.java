@@ -314,9 +314,6 @@ public final class CommandDispatcher {
         if (job == null) {
             LOG.warn("Ignoring attempt {} of an unknown job", Identifiers.formatId(attemptId));
         } else if (!attemptsById.containsKey(attemptId)) {
-            if (spec.hasJarHolder()) {
-                job.setJarHolder(spec.getJarHolder());
-            }
             TaskAttempt attempt =
                     new TaskAttempt(services, job, spec, () -> attemptsById.remove(attemptId));
             attemptsById.put(attemptId, attempt);

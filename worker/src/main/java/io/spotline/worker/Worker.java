@@ -13,7 +13,6 @@ import io.spotline.protocol.transport.Transport;
 import io.spotline.worker.concurrent.LoopWatchdog;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.DataDirectory;
-import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionAdoption;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
@@ -125,7 +124,6 @@ public final class Worker implements AutoCloseable {
                         supervisor.getCrashRecord());
         leaks = new LeakMonitor(loop, slots, supervisor);
         speedMeter = new SpeedMeter(loop, session, slots);
-        JarCache jars = new JarCache(directory);
         shards = new ShardStore(loop, partitions);
         int serverThreadCount = Math.ceilDiv(config.slotCount(), SLOTS_PER_SERVER_THREAD);
 
@@ -144,7 +142,6 @@ public final class Worker implements AutoCloseable {
                         serverThreadCount,
                         partitions,
                         shards,
-                        jars,
                         chunks,
                         relay,
                         networkMeter,
@@ -158,7 +155,6 @@ public final class Worker implements AutoCloseable {
                                 fetchContext,
                                 session,
                                 store,
-                                jars,
                                 new SideFileCache(
                                         loop,
                                         session,

@@ -16,6 +16,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.SideFilePeers;
 import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.WorkerEvent;
@@ -151,7 +153,10 @@ class TaskTest extends TestCluster {
 
     @Test
     void endedJobFreesItsFilesAndReportsNothing() throws Exception {
+        jobStart = jobStart.toBuilder().setJarBytes(Files.size(getJarFile())).build();
         Node node = startNode();
+        leaseWithJarPeers(node, SideFilePeers.newBuilder().setReadsStore(true));
+        awaitSuccess(node.session());
         runSourceTask(node, 1, LINES);
         occupySlot(node);
         node.session().sendMessage(LeaderMessage.newBuilder().addEndedJobIds(JOB_ID));
@@ -214,12 +219,48 @@ class TaskTest extends TestCluster {
 
     @Test
     void takesJarFromPeer() throws Exception {
+        jobStart = jobStart.toBuilder().setJarBytes(Files.size(getJarFile())).build();
         Node holder = startNode();
-        PartitionInfo expected = runSourceTask(holder, 0, LINES);
+        leaseWithJarPeers(holder, SideFilePeers.newBuilder().setReadsStore(true));
+        long expectedDigest = awaitSuccess(holder.session()).getDigest();
         Files.delete(getJarFile());
-        jobStart = jobStart.toBuilder().addJarHolders(holder.getPeer()).build();
-        assertThat(runSourceTask(startNode(), 0, LINES).getDigest())
-                .isEqualTo(expected.getDigest());
+
+        Node reader = startNode();
+        leaseWithJarPeers(reader, SideFilePeers.newBuilder().addPeers(holder.getPeer()));
+
+        assertThat(awaitSuccess(reader.session()).getDigest()).isEqualTo(expectedDigest);
+    }
+
+    @Test
+    void readsJarFromStoreIfNoPeerDeliversIt() throws Exception {
+        jobStart = jobStart.toBuilder().setJarBytes(Files.size(getJarFile())).build();
+        Peer peerWithoutJar = startNode().getPeer();
+        Node reader = startNode();
+
+        leaseWithJarPeers(reader, SideFilePeers.newBuilder().addPeers(peerWithoutJar));
+
+        assertThat(awaitSuccess(reader.session()).getRecordCount()).isEqualTo(LINES.size());
+    }
+
+    @Test
+    void rejectsSharedJarWithAnotherHash() throws Exception {
+        jobStart = jobStart.toBuilder().setJarBytes(Files.size(getJarFile())).build();
+        flipBit(getJarFile());
+        Node node = startNode();
+
+        leaseWithJarPeers(node, SideFilePeers.newBuilder().setReadsStore(true));
+
+        assertThat(awaitFailure(node, FAILURE_KIND_FATAL).getFailure().getMessage())
+                .contains("sha256");
+    }
+
+    private void leaseWithJarPeers(Node node, SideFilePeers.Builder peers) throws Exception {
+        leaseTask(node, createSourceTask(0, LINES));
+        peers.setKey(
+                node.session()
+                        .awaitEvent(WorkerEvent.EventCase.REQUESTED_SIDE_FILE_KEY)
+                        .getRequestedSideFileKey());
+        node.session().sendMessage(LeaderMessage.newBuilder().addSideFilePeers(peers));
     }
 
     @Test

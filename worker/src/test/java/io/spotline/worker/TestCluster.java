@@ -32,7 +32,7 @@ import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.worker.FakeLeader.Session;
-import io.spotline.worker.disk.JarCache;
+import io.spotline.worker.job.JarDownload;
 import io.spotline.worker.job.TestJob;
 import io.spotline.worker.process.Supervisor;
 import java.io.IOException;
@@ -123,7 +123,7 @@ abstract class TestCluster {
                     JobDefinition.newBuilder()
                             .setJobId(JOB_ID)
                             .setJarUri(StorageUris.formatFileUri(getJarFile()))
-                            .setJarSha256(JarCache.computeSha256(getJarFile()))
+                            .setJarSha256(JarDownload.computeSha256(getJarFile()))
                             .setClassName(TestJob.class.getName())
                             .putAllArguments(arguments)
                             .setFingerprint(job.getStageGraph().getFingerprint())

@@ -223,11 +223,10 @@ public final class SubmissionPlanner {
         StageGraph.Builder graph = submission.getGraph().toBuilder();
         new SourcePinner(store, submission.getSerializedSize()).pinSources(graph);
         InputLimits.scaleLimits(graph);
+        String jarUri = layout.getJarUri(jarGeneration, definition.getJarSha256());
         return submission.toBuilder()
-                .setDefinition(
-                        definition.toBuilder()
-                                .setJarUri(
-                                        layout.getJarUri(jarGeneration, definition.getJarSha256())))
+                .setDefinition(definition.toBuilder().setJarUri(jarUri))
+                .setJarBytes(store.headObject(jarUri).length())
                 .setJarGeneration(jarGeneration)
                 .setGraph(graph)
                 .build();

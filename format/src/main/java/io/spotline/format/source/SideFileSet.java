@@ -23,13 +23,32 @@ public final class SideFileSet {
 
     private final long key;
     private final boolean isEnvironment;
+    private final boolean isJar;
 
     /** {@code source} has its tasks. */
     public SideFileSet(Source source) {
-        files =
+        this(
                 source.getTasksList().stream()
                         .flatMap(task -> task.getSplitsList().stream())
-                        .toList();
+                        .toList(),
+                source.getSideFiles().getIsEnvironment(),
+                /* isJar= */ false);
+    }
+
+    /** Returns the set whose only file is a job's jar. Its key does not depend on the jar's URI. */
+    public static SideFileSet describeJar(String sha256, long length) {
+        InputSplit file =
+                InputSplit.newBuilder()
+                        .setSideFilePath(sha256 + ".jar")
+                        .setObjectLength(length)
+                        .build();
+        return new SideFileSet(List.of(file), /* isEnvironment= */ false, /* isJar= */ true);
+    }
+
+    private SideFileSet(List<InputSplit> files, boolean isEnvironment, boolean isJar) {
+        this.files = files;
+        this.isEnvironment = isEnvironment;
+        this.isJar = isJar;
         startOffsets = new long[files.size() + 1];
         HashStream64 hash = Hashing.xxh3_64().hashStream();
         for (int index = 0; index < files.size(); index++) {
@@ -40,13 +59,17 @@ public final class SideFileSet {
                     .putLong(file.getObjectLength())
                     .putString(LocalInputs.removeDigest(InputSplits.convertToObject(file)));
         }
-        isEnvironment = source.getSideFiles().getIsEnvironment();
         key = hash.putBoolean(isEnvironment).getAsLong();
     }
 
     /** Returns whether the only file is an archive to unpack, which no working directory gets. */
     public boolean isEnvironment() {
         return isEnvironment;
+    }
+
+    /** Returns whether the only file is a job's jar, which no command gets. */
+    public boolean isJar() {
+        return isJar;
     }
 
     /** Returns a value that is equal for sets with the same paths and pinned versions. */

@@ -122,10 +122,6 @@ public final class Attempts {
                                     spec.addExtracts(
                                             LocationPublisher.describePieces(List.of(extract))));
         }
-        WorkerState jarHolder = stage.job.findJarHolder();
-        if (!worker.reachesStore && jarHolder != null) {
-            spec.setJarHolder(jarHolder.peer);
-        }
         if (attempt.needsInputs()) {
             locations.subscribeToInputs(worker, task);
         }

@@ -218,6 +218,7 @@ public final class JobRun {
                         .setHasOutputMarker(
                                 submission.getDefinition().getOutputUri().startsWith("file:"))
                         .setDefinition(submission.getDefinition())
+                        .setJarBytes(submission.getJarBytes())
                         .setGraph(graph)
                         .setIdleTimeoutSeconds(submission.getOptions().getIdleTimeoutSeconds())
                         .setRecordTimeoutSeconds(submission.getOptions().getRecordTimeoutSeconds());
@@ -465,16 +466,12 @@ public final class JobRun {
         return templateDecisionKinds.add(Map.entry(templateIndex, kind));
     }
 
-    public @Nullable WorkerState findJarHolder() {
-        return jarHolder != null && jarHolder.isRegistered ? jarHolder : null;
+    public boolean hasJarHolder() {
+        return jarHolder != null && jarHolder.isRegistered;
     }
 
     public JobStart createJobStart() {
-        WorkerState holder = findJarHolder();
         JobStart.Builder start = jobStart.toBuilder();
-        if (holder != null) {
-            start.addJarHolders(holder.peer);
-        }
         if (!reuse.stageIndexes.isEmpty()) {
             start.setReuseOrder(reuse.createOrder());
         }

@@ -371,7 +371,7 @@ public final class StageRun {
 
     /** Returns whether a task uses the store, or may find the job's jar only there. */
     public boolean needsStoreAccess() {
-        return usesStore() || job.findJarHolder() == null;
+        return usesStore() || !job.hasJarHolder();
     }
 
     /** Returns whether several attempts may share one of the stage's tasks. */

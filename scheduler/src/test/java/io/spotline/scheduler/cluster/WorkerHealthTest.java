@@ -429,7 +429,7 @@ class WorkerHealthTest {
         assertThat(leases)
                 .filteredOn(lease -> lease.workerId() == 1)
                 .isNotEmpty()
-                .allMatch(lease -> lease.getStageIndex() < 2 && lease.task().hasJarHolder());
+                .allMatch(lease -> lease.getStageIndex() < 2);
         assertThat(listQuarantinedIds()).containsExactly(1L);
         assertNamedInReport(1, "cannot reach the object store");
 

@@ -3,7 +3,6 @@ package io.spotline.worker.job;
 import io.spotline.format.partition.Compression;
 import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
-import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.log.LogSender;
 import io.spotline.worker.process.CrashRecord;
 import io.spotline.worker.shuffle.FetchContext;
@@ -18,7 +17,6 @@ public record TaskServices(
         FetchContext fetchContext,
         EventSink events,
         StoreClient store,
-        JarCache jars,
         SideFileCache sideFiles,
         SlotPool slots,
         LeakMonitor leaks,

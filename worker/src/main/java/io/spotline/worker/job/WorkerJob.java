@@ -13,7 +13,6 @@ import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionKey;
-import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SourceRead;
@@ -55,7 +54,7 @@ public final class WorkerJob {
     private final TaskServices services;
     private final OutOfMemoryReports outOfMemoryReports = new OutOfMemoryReports();
     private final EndedAttempts endedAttempts = new EndedAttempts();
-    private volatile JobStart start;
+    private final JobStart start;
     private final Map<Integer, LocationTable> tablesByStage = new HashMap<>();
     private final Map<Integer, SideFileSet> sideFileSetsByStage = new ConcurrentHashMap<>();
     private final Map<SharedInput, InputFetch> sharedFetches = new HashMap<>();
@@ -63,6 +62,7 @@ public final class WorkerJob {
     private final Cancellation loadCancellation = new Cancellation();
     private final BiConsumer<WorkerJob, TaskFailedException> abortListener;
 
+    private final JarDownload jar;
     private final Path jarPathPrefix;
     private final DependencyStore dependencies;
     private final JobThreads threads;
@@ -90,7 +90,7 @@ public final class WorkerJob {
         this.abortListener = abortListener;
         this.services = services;
         this.start = start;
-
+        jar = new JarDownload(services, start);
         jarPathPrefix = services.fetchContext().directory().allocatePath("job", "-");
         dependencies =
                 new DependencyStore(services.getLoop(), services.store(), start.getDefinition());
@@ -103,11 +103,6 @@ public final class WorkerJob {
                 new SourceReadCounter(
                         byteCount ->
                                 services.getLoop().postAction(() -> reportSourceRead(byteCount)));
-    }
-
-    /** Names a peer with the jar, also to an installation that is in progress. */
-    public void setJarHolder(Peer holder) {
-        start = start.toBuilder().clearJarHolders().addJarHolders(holder).build();
     }
 
     public DependencyStore getDependencies() {
@@ -295,8 +290,7 @@ public final class WorkerJob {
             isLoading = true;
             // The JDK caches an open jar by its URL, so each installation needs a new path.
             Path jarFile = Path.of(jarPathPrefix.toString() + ++installationCount + ".jar");
-            JobInstaller installer =
-                    new JobInstaller(services, start, () -> start.getJarHoldersList(), jarFile);
+            JobInstaller installer = new JobInstaller(start, jar, jarFile);
             threads.startAction(
                     () -> {
                         loadThread = Thread.currentThread();
@@ -488,6 +482,7 @@ public final class WorkerJob {
         }
         if (isEnded) {
             services.ownership().removeJob(getDefinition().getJobId());
+            jar.releaseCopy();
             scheduleCacheRelease(services, getDefinition().getJobId());
             Optional.ofNullable(installation).ifPresent(unusedInstallations::add);
             installation = null;
@@ -506,11 +501,7 @@ public final class WorkerJob {
 
     /** Static, so that the timer does not keep the job reachable. */
     private static void scheduleCacheRelease(TaskServices services, long jobId) {
-        Runnable release =
-                () -> {
-                    services.jars().releaseJob(jobId);
-                    services.sideFiles().releaseJob(jobId);
-                };
+        Runnable release = () -> services.sideFiles().releaseJob(jobId);
         services.getLoop()
                 .scheduleAction(CACHE_RELEASE_DELAY, () -> services.getLoop().runBlocking(release));
     }

@@ -13,7 +13,6 @@ import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.protocol.transport.MessageCodec;
 import io.spotline.protocol.transport.Transport;
-import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.disk.ShardStore;
 import java.io.IOException;
@@ -44,7 +43,6 @@ public final class PartitionServer implements AutoCloseable {
             int threadCount,
             PartitionStore partitions,
             ShardStore shards,
-            JarCache jars,
             ChunkServer chunks,
             BroadcastRelay relay,
             NetworkMeter networkMeter,
@@ -53,7 +51,7 @@ public final class PartitionServer implements AutoCloseable {
         transport = new Transport(credentials, "worker-server", threadCount);
         services =
                 new ResponseQueue.Services(
-                        new ResponseEncoder(partitions, shards, jars, chunks, relay),
+                        new ResponseEncoder(partitions, shards, chunks, relay),
                         peers,
                         networkMeter,
                         new AtomicLong());

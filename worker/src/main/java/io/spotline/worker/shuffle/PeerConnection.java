@@ -8,7 +8,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.spotline.protocol.message.ReadKind;
 import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.message.ReadResponse;
 import io.spotline.protocol.transport.MessageCodec;
@@ -184,8 +183,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
                 redirectionCount++;
             }
         }
-        int requestedCount =
-                request.getKind() == ReadKind.READ_KIND_JAR ? 1 : request.getDigestsCount();
+        int requestedCount = request.getDigestsCount();
         boolean isCountValid =
                 sliceCount >= 1
                         && sliceCount <= requestedCount

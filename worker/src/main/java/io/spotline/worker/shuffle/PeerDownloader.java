@@ -80,13 +80,6 @@ public final class PeerDownloader {
         return downloadFile(relay, request, file).getShardHeader();
     }
 
-    public void downloadJar(Peer peer, String sha256, Path file) throws IOException {
-        downloadFile(
-                peer,
-                ReadRequest.newBuilder().setKind(ReadKind.READ_KIND_JAR).setJarSha256(sha256),
-                file);
-    }
-
     /** {@code key} identifies the side files of {@code stage}. */
     public ChunkOffer requestChunkOffer(Peer peer, StageKey stage, long key, BitSet claimedChunks)
             throws IOException {

@@ -7,7 +7,6 @@ import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.ReadKind;
 import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.message.ReadResponse;
-import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.disk.ReadableSlice;
@@ -44,7 +43,6 @@ final class ResponseEncoder {
 
     private final PartitionStore partitions;
     private final ShardStore shards;
-    private final JarCache jars;
     private final ChunkServer chunks;
     private final BroadcastRelay relay;
 
@@ -61,13 +59,11 @@ final class ResponseEncoder {
     ResponseEncoder(
             PartitionStore partitions,
             ShardStore shards,
-            JarCache jars,
             ChunkServer chunks,
             BroadcastRelay relay) {
         this.chunks = chunks;
         this.shards = shards;
         this.partitions = partitions;
-        this.jars = jars;
         this.relay = relay;
     }
 
@@ -133,10 +129,7 @@ final class ResponseEncoder {
     }
 
     private int selectAnswers(ReadRequest request, int payloadLimit, List<Answer> answers) {
-        int sliceCount =
-                request.getKind() == ReadKind.READ_KIND_JAR
-                        ? 1
-                        : Math.min(request.getPartitionIndexesCount(), MAX_SLICE_COUNT);
+        int sliceCount = Math.min(request.getPartitionIndexesCount(), MAX_SLICE_COUNT);
         int payloadBytes = 0;
         for (int sliceIndex = 0; sliceIndex < sliceCount; sliceIndex++) {
             ReadableSlice slice = openSlice(request, sliceIndex);
@@ -199,13 +192,6 @@ final class ResponseEncoder {
             case READ_KIND_WHOLE_FILE ->
                     partitions.openWholeFile(
                             getPartitionId(request, sliceIndex), request.getDigests(sliceIndex));
-            case READ_KIND_JAR -> {
-                try {
-                    yield jars.openJar(request.getJarSha256());
-                } catch (IOException _) {
-                    yield null;
-                }
-            }
             case READ_KIND_VERIFY -> {
                 startVerification(request, sliceIndex);
                 yield null;

@@ -175,7 +175,10 @@ public final class SideFileCache {
 
     private SideFileCopy downloadCopy(Entry entry, StageKey stage, StoreReader store)
             throws IOException, InterruptedException {
-        reserveBytes(entry, entry.set.getTotalBytes());
+        // A worker with a full disk must still load jobs.
+        if (!entry.set.isJar()) {
+            reserveBytes(entry, entry.set.getTotalBytes());
+        }
         SideFileCopy copy = new SideFileCopy(entry.set, entry.path);
         SideFileDownload download = new SideFileDownload(copy, stage, store, downloader, loop);
         synchronized (this) {
@@ -186,7 +189,9 @@ public final class SideFileCache {
             }
         }
         download.downloadChunks(() -> loop.postAction(() -> requestPeers(entry)));
-        copy.sealFiles();
+        if (!entry.set.isJar()) {
+            copy.sealFiles();
+        }
         if (entry.set.isEnvironment()) {
             reserveBytes(entry, DataDirectory.measureTree(entry.path) - entry.set.getTotalBytes());
         }

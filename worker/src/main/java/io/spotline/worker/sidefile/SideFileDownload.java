@@ -47,6 +47,9 @@ final class SideFileDownload {
      */
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(30);
 
+    /** The same for a jar, which is small, and without which no task starts. */
+    private static final Duration JAR_PEER_TIMEOUT = Duration.ofSeconds(5);
+
     private static final class Neighbor {
         final Peer peer;
 
@@ -75,8 +78,11 @@ final class SideFileDownload {
 
     // Guarded by this.
     private final Map<Long, Neighbor> neighborsByWorkerId = new HashMap<>();
-    private final BitSet peerClaims = new BitSet();
     private final BitSet storeClaims = new BitSet();
+
+    /** The chunks that are in transit from a peer or the store, unless that has stalled. */
+    private final BitSet claims = new BitSet();
+
     private int threadCount;
     private int storeReadCount;
     private boolean hasStoreGrant;
@@ -106,6 +112,7 @@ final class SideFileDownload {
     synchronized void downloadChunks(Runnable peerRequester)
             throws IOException, InterruptedException {
         try {
+            Duration peerTimeout = set.isJar() ? JAR_PEER_TIMEOUT : PEER_TIMEOUT;
             long requestNanos = System.nanoTime();
             long requestDelayNanos = MIN_PEER_REQUEST_DELAY.toNanos();
             while (copy.listStoredChunks().cardinality() < set.getChunkCount()) {
@@ -115,7 +122,7 @@ final class SideFileDownload {
                 long nowNanos = System.nanoTime();
                 if (nowNanos - lastChunkNanos > STALL_TIMEOUT.toNanos()) {
                     lastChunkNanos = nowNanos;
-                    peerClaims.clear();
+                    claims.clear();
                     neighborsByWorkerId.values().stream()
                             .filter(neighbor -> neighbor.isIdle)
                             .toList()
@@ -128,7 +135,7 @@ final class SideFileDownload {
                     requestDelayNanos =
                             Math.min(2 * requestDelayNanos, MAX_PEER_REQUEST_DELAY.toNanos());
                 }
-                if ((hasStoreGrant || nowNanos - lastPeerChunkNanos > PEER_TIMEOUT.toNanos())
+                if ((hasStoreGrant || nowNanos - lastPeerChunkNanos > peerTimeout.toNanos())
                         && neighborsByWorkerId.values().stream()
                                 .allMatch(neighbor -> neighbor.isIdle)) {
                     startStoreReads();
@@ -190,14 +197,14 @@ final class SideFileDownload {
 
     private synchronized BitSet listClaimedChunks() {
         BitSet chunks = copy.listStoredChunks();
-        chunks.or(peerClaims);
-        chunks.or(storeClaims);
+        chunks.or(claims);
         return chunks;
     }
 
     /** The random start keeps two workers that both read the store from repeating each other. */
     private void startStoreReads() {
         BitSet claimedChunks = listClaimedChunks();
+        claimedChunks.or(storeClaims);
         int chunkCount = set.getChunkCount();
         while (storeReadCount < MAX_STORE_READ_COUNT
                 && claimedChunks.nextClearBit(0) < chunkCount) {
@@ -207,6 +214,7 @@ final class SideFileDownload {
             int firstIndex = clearIndex < chunkCount ? clearIndex : claimedChunks.nextClearBit(0);
             int endIndex = findEndOfStoreRead(firstIndex, claimedChunks);
             claimedChunks.set(firstIndex, endIndex);
+            claims.set(firstIndex, endIndex);
             storeClaims.set(firstIndex, endIndex);
             storeReadCount++;
             startThread(() -> readStore(firstIndex, endIndex));
@@ -277,7 +285,7 @@ final class SideFileDownload {
         if (neighbor.isIdle || listClaimedChunks().get(offer.getChunkIndex())) {
             return false;
         }
-        peerClaims.set(offer.getChunkIndex());
+        claims.set(offer.getChunkIndex());
         return true;
     }
 
@@ -290,7 +298,7 @@ final class SideFileDownload {
             }
         } catch (IOException exception) {
             synchronized (this) {
-                peerClaims.clear(chunkIndex);
+                claims.clear(chunkIndex);
             }
             throw exception;
         }

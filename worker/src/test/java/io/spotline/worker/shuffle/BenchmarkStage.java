@@ -13,7 +13,6 @@ import io.spotline.protocol.transport.Addresses;
 import io.spotline.protocol.transport.Transport;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.DataDirectory;
-import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.disk.ShardStore;
@@ -54,7 +53,6 @@ final class BenchmarkStage implements AutoCloseable {
                                 1,
                                 holder,
                                 new ShardStore(loop, holder),
-                                new JarCache(directory),
                                 new ChunkServer(),
                                 new BroadcastRelay(),
                                 new NetworkMeter(),

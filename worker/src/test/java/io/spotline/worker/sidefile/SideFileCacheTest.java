@@ -21,7 +21,6 @@ import io.spotline.testsupport.Conditions;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.DiskBudgetException;
-import io.spotline.worker.disk.JarCache;
 import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.disk.ShardStore;
 import io.spotline.worker.shuffle.BroadcastRelay;
@@ -96,7 +95,6 @@ class SideFileCacheTest {
                             1,
                             partitions,
                             new ShardStore(loop, partitions),
-                            new JarCache(data),
                             chunks,
                             new BroadcastRelay(),
                             new NetworkMeter(),
