@@ -235,7 +235,7 @@ public final class AttemptClassifier {
         // would add to that load. Requests that share a cap end at about the same time.
         if (attempt.isLimitedByStore()
                 && outbox.getNowMicros() - stage.progress.lastResultMicros
-                        <= Math.max(timeoutMicros, isTail ? 0 : MIN_HANGING_MICROS)) {
+                        <= Math.max(timeoutMicros, isTail ? 0 : (double) MIN_HANGING_MICROS)) {
             return false;
         }
         return elapsedMicros > timeoutMicros
