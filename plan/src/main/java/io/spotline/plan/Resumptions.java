@@ -96,12 +96,16 @@ public final class Resumptions {
      */
     public static NavigableMap<Integer, DependencySummary> listAllDependencies(JobSubmitted job) {
         NavigableMap<Integer, DependencySummary> summaries = listDependencies(job.getResumption());
-        CacheEntries.indexDependencyIds(job)
+        CacheEntries.indexDependencyDigests(job)
                 .forEach(
-                        (id, index) ->
+                        (digest, index) ->
                                 summaries.put(
                                         index,
-                                        DependencySummary.newBuilder().addRecordIds(id).build()));
+                                        DependencySummary.newBuilder()
+                                                .addRecordIds(
+                                                        CacheEntries.createDependencyId(
+                                                                job, digest))
+                                                .build()));
         return summaries;
     }
 }

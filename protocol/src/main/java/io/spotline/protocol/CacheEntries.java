@@ -1,13 +1,13 @@
 package io.spotline.protocol;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.protocol.message.BranchLookup;
 import io.spotline.protocol.message.CacheEntry;
 import io.spotline.protocol.message.CacheKey;
 import io.spotline.protocol.message.DependencyRecordId;
 import io.spotline.protocol.message.JobSubmitted;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Names the entries of result caches and their objects; see {@code CacheEntry}. */
 public final class CacheEntries {
@@ -18,11 +18,29 @@ public final class CacheEntries {
 
     private CacheEntries() {}
 
+    /** Returns the directory of one generation of a cache, relative to that of all caches. */
+    public static String formatCachePath(String cacheName, long generation) {
+        return cacheName + "/" + generation;
+    }
+
+    public static String formatCachePath(JobSubmitted job) {
+        return formatCachePath(
+                job.getOptions().getCacheName(), job.getCacheLookup().getGeneration());
+    }
+
     /** {@code checkpointUri} is that of any job of the cluster. The result ends in a slash. */
-    public static String formatCacheUri(String checkpointUri, String cacheName) {
+    public static String formatCacheUri(String checkpointUri, String cachePath) {
         int storeUriLength = checkpointUri.lastIndexOf('/', checkpointUri.lastIndexOf('/') - 1);
-        return "%s/%s/%s/"
-                .formatted(checkpointUri.substring(0, storeUriLength), DIRECTORY_NAME, cacheName);
+        return checkpointUri.substring(0, storeUriLength)
+                + "/"
+                + DIRECTORY_NAME
+                + "/"
+                + cachePath
+                + "/";
+    }
+
+    public static boolean isHit(BranchLookup lookup) {
+        return lookup.hasEntry() && lookup.getMissReason().isEmpty();
     }
 
     /** The keys of one branch name share the first 16 digits. */
@@ -49,36 +67,30 @@ public final class CacheEntries {
     }
 
     private static String formatDataUri(JobSubmitted job, CacheEntry entry) {
-        return formatCacheUri(
-                        job.getDefinition().getCheckpointUri(), job.getOptions().getCacheName())
+        return formatCacheUri(job.getDefinition().getCheckpointUri(), formatCachePath(job))
                 + "data/"
                 + formatEntryId(entry);
     }
 
-    public static Stream<DependencyRecordId> streamDependencyIds(CacheEntry entry) {
-        return entry.getStagesList().stream()
-                .flatMap(
-                        stage ->
-                                stage
-                                        .getCompletion()
-                                        .getSideOutput()
-                                        .getDependencies()
-                                        .getRecordIdsList()
-                                        .stream());
+    public static DependencyRecordId createDependencyId(JobSubmitted job, long digest) {
+        return DependencyRecordId.newBuilder()
+                .setCachePath(formatCachePath(job))
+                .setDigest(digest)
+                .build();
     }
 
     /**
      * Numbers the distinct dependency records of the entries that {@code job} has found. In a
      * {@code DependencyCheck}, each counts as a stage after those of {@code StageGraph.stages}.
      */
-    public static Map<DependencyRecordId, Integer> indexDependencyIds(JobSubmitted job) {
-        Map<DependencyRecordId, Integer> indexesById = new LinkedHashMap<>();
-        job.getCacheLookup().getBranchesList().stream()
-                .flatMap(branch -> streamDependencyIds(branch.getEntry()))
-                .forEach(
-                        id ->
-                                indexesById.putIfAbsent(
-                                        id, job.getGraph().getStagesCount() + indexesById.size()));
-        return indexesById;
+    public static Map<Long, Integer> indexDependencyDigests(JobSubmitted job) {
+        Map<Long, Integer> indexesByDigest = new LinkedHashMap<>();
+        for (BranchLookup branch : job.getCacheLookup().getBranchesList()) {
+            for (long digest : branch.getEntry().getDependencyDigestsList()) {
+                indexesByDigest.putIfAbsent(
+                        digest, job.getGraph().getStagesCount() + indexesByDigest.size());
+            }
+        }
+        return indexesByDigest;
     }
 }

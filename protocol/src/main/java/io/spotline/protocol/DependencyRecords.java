@@ -23,8 +23,8 @@ public final class DependencyRecords {
 
     /** {@code checkpointUri} is that of any job of the cluster. */
     public static String formatUri(String checkpointUri, DependencyRecordId id) {
-        if (!id.getCacheName().isEmpty()) {
-            return CacheEntries.formatCacheUri(checkpointUri, id.getCacheName())
+        if (!id.getCachePath().isEmpty()) {
+            return CacheEntries.formatCacheUri(checkpointUri, id.getCachePath())
                     + "dependencies/"
                     + Identifiers.formatId(id.getDigest());
         }

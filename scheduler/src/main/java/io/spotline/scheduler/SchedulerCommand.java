@@ -1,6 +1,7 @@
 package io.spotline.scheduler;
 
 import io.spotline.protocol.message.CacheEntry;
+import io.spotline.protocol.message.DependencyRecordId;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.MetadataRecord;
@@ -24,11 +25,18 @@ public sealed interface SchedulerCommand {
      * Copy a completed branch of {@code job} to its cache, and then post {@link
      * SchedulerEvent.SaveFinished}.
      *
-     * @param stages parallel to those of {@code entry}
+     * @param dependencyIds the records of {@code CacheEntry.dependency_digests}, where the job has
+     *     them
      */
-    public record SaveEntry(JobSubmitted job, int branchIndex, List<Stage> stages, CacheEntry entry)
+    public record SaveEntry(
+            JobSubmitted job,
+            int branchIndex,
+            int firstStageIndex,
+            List<Stage> stages,
+            CacheEntry entry,
+            List<DependencyRecordId> dependencyIds)
             implements SchedulerCommand {}
 
-    /** Remove {@code entry} from its cache, because one of its objects is absent or damaged. */
-    public record DiscardEntry(String cacheName, CacheEntry entry) implements SchedulerCommand {}
+    /** Remove {@code entry} from its cache, because it is damaged or has failed its spot check. */
+    public record DiscardEntry(String cachePath, CacheEntry entry) implements SchedulerCommand {}
 }

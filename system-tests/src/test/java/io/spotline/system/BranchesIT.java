@@ -3,10 +3,13 @@ package io.spotline.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.cli.option.WaitOptions;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.AttemptPage;
+import io.spotline.protocol.message.AttemptReport;
 import io.spotline.protocol.message.CacheMiss;
 import io.spotline.protocol.message.CacheReport;
 import io.spotline.protocol.message.Failure;
@@ -16,6 +19,7 @@ import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.output.OutputReader;
 import io.spotline.system.jobs.SampleBranchesJob;
+import io.spotline.testsupport.TestEnvironments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +38,9 @@ import org.junit.jupiter.api.io.TempDir;
 class BranchesIT {
     private static final JobOptions CACHE_OPTIONS =
             JobOptions.newBuilder().setCacheName("nightly").build();
+
+    private static final String SPOT_CHECK_REASON = "it is a spot check of the cache's entries";
+    private static final String DAMAGE_REASON = "a file of its entry is absent or damaged";
 
     @TempDir private Path directory;
 
@@ -222,13 +230,11 @@ class BranchesIT {
             arguments.put("samples", "s4,s333,s22,s1");
             JobReport second = runWithCache(cluster, arguments, "2");
             assertThat(listMisses(second))
-                    .isEqualTo(
-                            Map.of(
-                                    "the cache has no branch of this name",
-                                    List.of("s4"),
-                                    "its input or side files have changed",
-                                    List.of("s22")));
-            assertThat(second.getBranchCounts().getCachedCount()).isEqualTo(2);
+                    .containsEntry("the cache has no branch of this name", List.of("s4"))
+                    .containsEntry("its input or side files have changed", List.of("s22"))
+                    .containsKey(SPOT_CHECK_REASON)
+                    .hasSize(3);
+            assertThat(second.getBranchCounts().getCachedCount()).isEqualTo(1);
             assertThat(second.getCountersMap())
                     .containsEntry(
                             "numbers",
@@ -237,13 +243,17 @@ class BranchesIT {
                                             .mapToLong(BranchesIT::countLines)
                                             .sum());
 
-            // A new leader takes the same entries, and rebuilds the damaged partitions and files.
-            for (ObjectInfo object : cluster.store.listObjects(cachesUri + "nightly/data/")) {
+            JobReport unchanged = runWithCache(cluster, arguments, "3");
+            assertThat(unchanged.getBranchCounts().getCachedCount()).isEqualTo(3);
+            checkOnlySpotCheckRan(cluster, unchanged);
+
+            // A new leader takes the same entries, and computes the branches with damaged files.
+            for (ObjectInfo object : cluster.store.listObjects(cachesUri + "nightly/0/data/")) {
                 cluster.store.putBytes(object.uri(), new byte[(int) object.length()]);
             }
-            arguments.put("samples", "s1,gated,s4");
+            arguments.put("samples", "s1,gated,s4,s22");
             cluster.holdStage(0);
-            String thirdId =
+            String damagedId =
                     cluster.submitJob(
                             SampleBranchesJob.class,
                             arguments,
@@ -253,24 +263,18 @@ class BranchesIT {
             cluster.revokeLeader(TestCluster.listWorkerNames());
             cluster.startWorkers();
             cluster.releaseStage(0);
-            assertThat(
-                            cluster.awaitState(thirdId, JobStates.COMPLETED)
-                                    .getBranchCounts()
-                                    .getCachedCount())
-                    .isEqualTo(2);
+            List<String> damagedNames =
+                    listMisses(cluster.awaitState(damagedId, JobStates.COMPLETED))
+                            .get(DAMAGE_REASON);
+            assertThat(damagedNames).hasSize(2);
             assertThat(downloadFiles(cluster, TestCluster.OUTPUT_URI))
                     .isEqualTo(runLocally(arguments));
 
+            // That job has saved them again.
+            arguments.put("samples", String.join(",", damagedNames));
+            assertThat(listMisses(runWithCache(cluster, arguments, "5")))
+                    .containsOnlyKeys(SPOT_CHECK_REASON);
             arguments.put("samples", "s1,s4");
-            assertThat(runWithCache(cluster, arguments, "4").getBranchCounts().getCachedCount())
-                    .isZero();
-            JobReport unchanged = runWithCache(cluster, arguments, "5");
-            assertThat(unchanged.getBranchCounts().getCachedCount()).isEqualTo(2);
-            assertThat(unchanged.getRebuiltPartitionCount()).isZero();
-            assertThat(unchanged.getStagesList())
-                    .filteredOn(stage -> stage.hasBranchCounts())
-                    .isNotEmpty()
-                    .allSatisfy(stage -> assertThat(stage.getRebuiltTaskCount()).isZero());
 
             Files.writeString(input.resolve("reference.txt"), "another reference\n");
             assertThat(listMisses(runWithCache(cluster, arguments, "6")))
@@ -281,6 +285,135 @@ class BranchesIT {
                     .containsExactly("nightly");
             cluster.client.deleteCache("nightly");
             assertThat(cluster.store.listObjects(cachesUri)).isEmpty();
+        }
+    }
+
+    /**
+     * The only attempts of branches are those of the spot check, and they bound the recomputed
+     * time.
+     */
+    private static void checkOnlySpotCheckRan(TestCluster cluster, JobReport report)
+            throws Exception {
+        assertThat(listMisses(report)).containsOnlyKeys(SPOT_CHECK_REASON);
+        assertThat(listMisses(report).get(SPOT_CHECK_REASON)).hasSize(1);
+        AttemptPage page = cluster.client.listAttempts(report.getJobId(), 0);
+        assertThat(page.getHasMore()).isFalse();
+        assertThat(page.getCompleteSinceEpochSeconds())
+                .isLessThanOrEqualTo(report.getSubmittedEpochSeconds());
+        assertThat(
+                        page.getAttemptsList().stream()
+                                .map(AttemptReport::getBranchName)
+                                .filter(name -> !name.isEmpty())
+                                .distinct())
+                .isEqualTo(listMisses(report).get(SPOT_CHECK_REASON));
+        assertThat(report.getRebuiltPartitionCount()).isZero();
+        // Only a task with several attempts can have repeated any work. A cancelled attempt ends
+        // later on its worker.
+        double repeatedSeconds =
+                page.getAttemptsList().stream()
+                        .collect(
+                                Collectors.groupingBy(
+                                        attempt ->
+                                                List.of(
+                                                        attempt.getStageIndex(),
+                                                        attempt.getPartitionIndex())))
+                        .values()
+                        .stream()
+                        .filter(attempts -> attempts.size() > 1)
+                        .flatMap(List::stream)
+                        .mapToDouble(
+                                attempt ->
+                                        (attempt.getOutcome().equals("succeeded")
+                                                        ? attempt.getEndSeconds()
+                                                        : report.getWallSeconds())
+                                                - attempt.getLeaseSeconds())
+                        .sum();
+        assertThat(report.getRecomputedSeconds()).isLessThanOrEqualTo(repeatedSeconds);
+    }
+
+    private static void recoverGroup(TestCluster cluster) throws Exception {
+        cluster.revokeWorkers();
+        cluster.processes.revokeProcesses(
+                IntStream.range(0, 3).mapToObj(LocalCluster::getCoordinatorName).toList());
+        cluster.processes.recoverGroup();
+        for (int index = 0; index < 3; index++) {
+            cluster.processes.startCoordinator(index);
+        }
+        cluster.startWorkers();
+    }
+
+    @Test
+    void keepsEntriesOfConcurrentJobsAndDeletionsAcrossRecoveries() throws Exception {
+        Map<String, String> arguments =
+                new HashMap<>(createArguments(List.of("s1", "s22", "gated", "s4")));
+        try (TestCluster cluster = new TestCluster(directory, "cacheRecovery")) {
+            cluster.holdStage(0);
+            Map<String, Map<String, String>> argumentsByJobId = new HashMap<>();
+            for (String samples : List.of("s1,gated,s22", "s22,gated,s4")) {
+                arguments.put("samples", samples);
+                argumentsByJobId.put(
+                        cluster.submitJob(
+                                SampleBranchesJob.class,
+                                arguments,
+                                TestCluster.OUTPUT_URI + samples,
+                                CACHE_OPTIONS),
+                        Map.copyOf(arguments));
+            }
+            cluster.releaseStage(0);
+            for (Map.Entry<String, Map<String, String>> job : argumentsByJobId.entrySet()) {
+                assertThat(
+                                downloadFiles(
+                                        cluster,
+                                        cluster.awaitState(job.getKey(), JobStates.COMPLETED)
+                                                .getOutputUri()))
+                        .isEqualTo(runLocally(job.getValue()));
+            }
+            recoverGroup(cluster);
+            arguments.put("samples", "s4,s22,s1");
+            checkOnlySpotCheckRan(cluster, runWithCache(cluster, arguments, "2"));
+
+            // The objects return, as if the leader had died before it deleted them.
+            String cachesUri =
+                    new StoreLayout(cluster.client.getClusterStatus().getStoreUri()).getCachesUri();
+            Map<String, byte[]> contentsByUri = new HashMap<>();
+            for (ObjectInfo object : cluster.store.listObjects(cachesUri)) {
+                contentsByUri.put(object.uri(), cluster.store.readBytes(object.uri()));
+            }
+            cluster.client.deleteCache("nightly");
+            for (Map.Entry<String, byte[]> object : contentsByUri.entrySet()) {
+                cluster.store.putBytes(object.getKey(), object.getValue());
+            }
+            recoverGroup(cluster);
+            assertThat(cluster.client.listCaches().getCachesList()).isEmpty();
+            assertThat(listMisses(runWithCache(cluster, arguments, "3")))
+                    .containsOnlyKeys("the cache has no branch of this name");
+        }
+    }
+
+    @Test
+    void reusesBranchesWithAnEnvironmentOnNewWorkers() throws Exception {
+
+        Map<String, String> arguments = new HashMap<>(createArguments(List.of("s1", "s22", "s4")));
+
+        try (TestCluster cluster = new TestCluster(directory, "cacheEnvironment")) {
+            for (String version : List.of("1", "2")) {
+                arguments.put(
+                        "environment",
+                        TestEnvironments.packCondaEnvironment(
+                                        directory,
+                                        Map.of(
+                                                "bin/sign",
+                                                "#!/bin/sh\ncat; echo version " + version + "\n"))
+                                .toString());
+                assertThat(
+                                runWithCache(cluster, arguments, version)
+                                        .getBranchCounts()
+                                        .getCachedCount())
+                        .isZero();
+            }
+            cluster.revokeWorkers();
+            cluster.startWorkers();
+            checkOnlySpotCheckRan(cluster, runWithCache(cluster, arguments, "3"));
         }
     }
 

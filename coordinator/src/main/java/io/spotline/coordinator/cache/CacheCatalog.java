@@ -2,28 +2,30 @@ package io.spotline.coordinator.cache;
 
 import io.spotline.coordinator.cache.StoredCache.Descriptor;
 import io.spotline.coordinator.metadata.StoreLayout;
-import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.SubmissionPlanner;
 import io.spotline.coordinator.tenure.Tenure;
 import io.spotline.protocol.CacheEntries;
-import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.CacheDeleted;
 import io.spotline.protocol.message.CacheList;
 import io.spotline.protocol.message.CacheUse;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.StateRecord;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 
 /**
- * The caches of a cluster. They are described only in the store, so they outlast all replicated
- * state. A job records its keys there before its lookup, which keeps their entries until it ends.
+ * The caches of a cluster. The replicated state has only the generation of each, and the store has
+ * its entries. A job records its keys there before its lookup, which keeps their entries until it
+ * ends.
  */
 public final class CacheCatalog {
     private static final Duration DEFAULT_TTL = Duration.ofDays(30);
@@ -44,8 +46,18 @@ public final class CacheCatalog {
         cachesUri = layout.getCachesUri();
     }
 
-    StoredCache getCache(String name) {
-        return new StoredCache(store, cachesUri + name + "/");
+    StoredCache getCache(String cachePath) {
+        return new StoredCache(store, cachesUri + cachePath + "/");
+    }
+
+    private StoredCache getCache(String name, long generation) {
+        return getCache(CacheEntries.formatCachePath(name, generation));
+    }
+
+    private List<String> listNames() throws IOException {
+        return StoredCache.listDirectoryNames(store, cachesUri).stream()
+                .filter(name -> name.matches(CacheEntries.NAME_REGEX))
+                .toList();
     }
 
     /**
@@ -62,7 +74,8 @@ public final class CacheCatalog {
                 options.getCacheTtlSeconds() > 0
                         ? options.getCacheTtlSeconds()
                         : (double) DEFAULT_TTL.toSeconds();
-        StoredCache cache = getCache(options.getCacheName());
+        long generation = leader.getState().getCacheGeneration(options.getCacheName());
+        StoredCache cache = getCache(options.getCacheName(), generation);
         EntryFinder finder = new EntryFinder(job, cache, nowMicros);
         useLock.lock();
         try {
@@ -77,15 +90,19 @@ public final class CacheCatalog {
         } finally {
             useLock.unlock();
         }
-        return job.toBuilder().setCacheLookup(finder.readEntries(cache.listDescriptors())).build();
+        return job.toBuilder()
+                .setCacheLookup(
+                        finder.readEntries(cache.listDescriptors()).setGeneration(generation))
+                .build();
     }
 
     public CacheList listCaches() throws IOException {
         CacheList.Builder list = CacheList.newBuilder();
-        for (String name : StoredCache.listDirectoryNames(store, cachesUri)) {
-            List<CacheUse> uses = getCache(name).readUses();
+        for (String name : listNames()) {
+            StoredCache cache = getCache(name, leader.getState().getCacheGeneration(name));
+            List<CacheUse> uses = cache.readUses();
             if (!uses.isEmpty()) {
-                List<Descriptor> descriptors = getCache(name).listDescriptors();
+                List<Descriptor> descriptors = cache.listDescriptors();
                 list.addCachesBuilder()
                         .setName(name)
                         .setEntryCount(descriptors.size())
@@ -105,54 +122,87 @@ public final class CacheCatalog {
         return list.build();
     }
 
-    /** Refuses while an unfinished job uses the cache. Deleting twice succeeds. */
-    public void deleteCache(String name) throws IOException {
+    /** Starts the cache's next generation, or returns the unfinished job that prevents that. */
+    public Optional<Long> commitDeletion(String name) throws IOException, InterruptedException {
         SubmissionPlanner.checkCacheName(name);
-        useLock.lock();
-        try {
-            for (CacheUse use : getCache(name).readUses()) {
-                if (leader.getState()
-                        .findJob(use.getJobId())
-                        .filter(job -> !job.isEnded())
-                        .isPresent()) {
-                    throw ErrorCode.INVALID_REQUEST.createException(
-                            "the unfinished job %s uses the cache %s"
-                                    .formatted(Identifiers.formatId(use.getJobId()), name));
-                }
+        long generation = leader.getState().getCacheGeneration(name);
+        // The state keeps a record for each deleted name, so an absent cache gets none.
+        while (leader.getState().getCacheGeneration(name) == generation) {
+            Optional<Long> userId = leader.getState().findCacheUser(name);
+            if (userId.isPresent() || getCache(name, generation).isEmpty()) {
+                return userId;
             }
-            getCache(name).deleteAllObjects();
-        } finally {
-            useLock.unlock();
+            proposeDeletion(name, generation);
         }
+        return Optional.empty();
+    }
+
+    private void proposeDeletion(String name, long generation)
+            throws IOException, InterruptedException {
+        leader.getAppender()
+                .commitProposal(
+                        StateRecord.newBuilder()
+                                .setRecord(leader.getClock().createRecord(0))
+                                .setCacheDeleted(
+                                        CacheDeleted.newBuilder()
+                                                .setCacheName(name)
+                                                .setGeneration(generation + 1))
+                                .build());
+    }
+
+    /** No leader uses those objects again, so a former one may delete them too. */
+    public void deleteEarlierGenerations(String name) throws IOException, InterruptedException {
+        long generation = leader.getState().getCacheGeneration(name);
+        awaitLoggedState();
+        for (String directoryName : StoredCache.listDirectoryNames(store, cachesUri + name + "/")) {
+            if (directoryName.matches("\\d{1,18}") && Long.parseLong(directoryName) < generation) {
+                store.deletePrefix(cachesUri + name + "/" + directoryName);
+            }
+        }
+    }
+
+    private void awaitLoggedState() throws IOException, InterruptedException {
+        leader.getDecisions().awaitLogged(leader.getState().getPosition().getSequence());
+    }
+
+    /** Returns once no other leader can have accepted a job, and no recovery can revive one. */
+    private void confirmState() throws IOException, InterruptedException {
+        leader.getAppender().confirmLeadership();
+        awaitLoggedState();
+        leader.getDecisions().probeLog();
     }
 
     /**
      * Deletes the entries that have expired, are superseded, or exceed the size limit of their
-     * cache.
+     * cache, and updates the indexes.
      */
-    public void deleteUnusedEntries() throws IOException, InterruptedException {
-        for (String name : StoredCache.listDirectoryNames(store, cachesUri)) {
-            if (name.matches(CacheEntries.NAME_REGEX)) {
-                StoredCache cache = getCache(name);
-                ParallelTransfers.transferAll(deleteUnusedDescriptors(cache), cache::deleteData);
+    public void collectCaches() throws IOException, InterruptedException {
+        for (String name : listNames()) {
+            long generation = leader.getState().getCacheGeneration(name);
+            StoredCache cache = getCache(name, generation);
+            if (!cache.isEmpty()) {
+                ParallelTransfers.transferAll(
+                        deleteUnusedDescriptors(name, generation), cache::deleteData);
+                cache.updateIndex();
             }
+            deleteEarlierGenerations(name);
         }
     }
 
     /** Returns the ids of the entries whose data no job can read any more. */
-    private List<String> deleteUnusedDescriptors(StoredCache cache)
+    private List<String> deleteUnusedDescriptors(String name, long generation)
             throws IOException, InterruptedException {
+        StoredCache cache = getCache(name, generation);
         useLock.lock();
         try {
             List<String> dataIds = cache.listDataIds();
             List<CacheUse> uses = cache.readUses();
-            // A former leader would not know the latest jobs.
-            leader.getAppender().confirmLeadership();
             long nowMicros = leader.getClock().getNowMicros();
             EntrySelection selection =
                     new EntrySelection(uses, use -> isActive(use, nowMicros), nowMicros);
+            confirmState();
             if (selection.expiredUses.size() == uses.size()) {
-                cache.deleteAllObjects();
+                proposeDeletion(name, generation);
                 return List.of();
             }
             List<Descriptor> descriptors = cache.listDescriptors();
@@ -166,6 +216,8 @@ public final class CacheCatalog {
                                             .map(Descriptor::uri),
                                     selection.expiredUses.stream().map(cache::formatUseUri))
                             .toList());
+            // After a pause, a later leader can have looked up these entries before their deletion.
+            confirmState();
             return dataIds.stream()
                     .filter(id -> !keptIds.contains(id) && !selection.isActiveEntry(id))
                     .toList();

@@ -14,25 +14,27 @@ import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageIdentity;
 import io.spotline.protocol.message.StageInput;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Derives the cache keys of a job's branches. None depends on another branch or on a stage's index.
+ * Thread-safe.
  */
 final class CacheKeys {
     /** Increase it if the meaning of an entry changes. */
-    private static final int ENTRY_VERSION = 1;
+    private static final int ENTRY_VERSION = 2;
 
     private final StageGraph graph;
     private final BranchPlans plans;
     private final List<RetainedStage> planStages;
     private final long releaseDigest;
     private final long argumentDigest;
-    private final Map<Integer, List<RetainedStage>> sourcesBySharedStageIndex = new HashMap<>();
+    private final Map<Integer, List<RetainedStage>> sourcesBySharedStageIndex =
+            new ConcurrentHashMap<>();
 
     /** The inputs of {@code job} must be pinned. */
     CacheKeys(JobSubmitted job) {
@@ -93,6 +95,10 @@ final class CacheKeys {
                     .computeIfAbsent(sharedIndex, this::listSources)
                     .forEach(source -> addInput(source, sharedInputHash, entry));
         }
+        if (!identity.getOpaqueOperatorName().isEmpty()) {
+            entry.setArgumentDigest(argumentDigest)
+                    .setStaticStateDigest(identity.getStaticStateDigest());
+        }
         return entry.setOperatorNamesDigest(namesHash.getAsLong())
                 .setKey(
                         CacheKey.newBuilder()
@@ -105,9 +111,9 @@ final class CacheKeys {
                                 .setInputDigest(inputHash.getAsLong())
                                 .setSharedInputDigest(sharedInputHash.getAsLong())
                                 .setArgumentDigest(
-                                        identity.getOpaqueOperatorName().isEmpty()
+                                        identity.hasStaticStateDigest()
                                                 ? 0
-                                                : argumentDigest));
+                                                : entry.getArgumentDigest()));
     }
 
     private static void addInput(RetainedStage stage, HashStream64 hash, CacheEntry.Builder entry) {
@@ -164,18 +170,15 @@ final class CacheKeys {
         } else if (key.getValueDigest() != storedKey.getValueDigest()) {
             difference =
                     "a value that its functions capture, or a static field that they read, has changed";
-        } else if (!key.equals(storedKey)) {
+        } else if (!key.equals(storedKey)
+                || (expected.getArgumentDigest() != stored.getArgumentDigest()
+                        && expected.getStaticStateDigest() != stored.getStaticStateDigest())) {
             difference =
                     "an argument or a loaded file has changed, and may reach operator '%s' through a library"
                             .formatted(identity.getOpaqueOperatorName());
         } else if (expected.getOperatorNamesDigest() != stored.getOperatorNamesDigest()
                 && stored.getStagesList().stream()
-                        .anyMatch(
-                                stage ->
-                                        stage.getCompletion()
-                                                        .getSideOutput()
-                                                        .getRejectedRecordsCount()
-                                                > 0)) {
+                        .anyMatch(stage -> stage.getSideOutput().getRejectedRecordsCount() > 0)) {
             difference = "it has rejected records, and the names of its operators have changed";
         }
         return Optional.ofNullable(difference);

@@ -5,13 +5,11 @@ import io.spotline.coordinator.tenure.Tenure;
 import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.DependencyRecords;
 import io.spotline.protocol.RetainedResults;
-import io.spotline.protocol.message.CacheEntry;
-import io.spotline.protocol.message.DependencyRecordId;
+import io.spotline.protocol.message.CachedStage;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
-import io.spotline.protocol.message.StageResult;
 import io.spotline.scheduler.SchedulerCommand.DiscardEntry;
 import io.spotline.scheduler.SchedulerCommand.SaveEntry;
 import io.spotline.scheduler.SchedulerEvent;
@@ -26,9 +24,7 @@ import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
@@ -79,7 +75,7 @@ public final class CacheWriter {
         addTask(
                 () -> {
                     try {
-                        catalog.getCache(command.cacheName()).deleteDescriptor(command.entry());
+                        catalog.getCache(command.cachePath()).deleteDescriptor(command.entry());
                     } catch (IOException e) {
                         leader.getAppender()
                                 .proposeLogMessage(
@@ -105,48 +101,27 @@ public final class CacheWriter {
     private void saveEntry(SaveEntry command) throws IOException {
         JobSubmitted job = command.job();
         String checkpointUri = job.getDefinition().getCheckpointUri();
-        String cacheName = job.getOptions().getCacheName();
-        CacheEntry.Builder entry = command.entry().toBuilder();
         List<Copy> copies = new ArrayList<>();
-        Map<String, String> recordUrisBySourceUri = new HashMap<>();
-        for (int index = 0; index < entry.getStagesCount(); index++) {
-            StageResult.Builder stage = entry.getStagesBuilder(index);
+        int firstStageIndex = command.firstStageIndex();
+        for (CachedStage stage : command.entry().getStagesList()) {
+            int index = stage.getShapeStageIndex();
             StageCompleted completion = stage.getCompletion();
-            String sourcePrefix = checkpointUri + "/" + completion.getStageIndex() + "/";
-            String prefix = CacheEntries.formatStageUri(job, command.entry(), index);
-            for (int fileIndex = 0;
-                    fileIndex < stage.getStoredFiles().getObjectIdsCount();
-                    fileIndex++) {
-                String name =
-                        RetainedResults.formatObjectUri(
-                                "",
-                                RetainedResults.getTaskIndex(completion, fileIndex),
-                                stage.getStoredFiles().getObjectIds(fileIndex));
-                copies.add(
-                        new Copy(
-                                sourcePrefix + name,
-                                prefix + name,
-                                completion.getStoredBytes(fileIndex)));
-            }
             if (RetainedResults.isSink(command.stages().get(index))) {
                 addOutputFiles(command, command.stages().get(index), completion, copies);
+                continue;
             }
-            if (completion.getSideOutput().hasDependencies()) {
-                for (DependencyRecordId.Builder id :
-                        stage.getCompletionBuilder()
-                                .getSideOutputBuilder()
-                                .getDependenciesBuilder()
-                                .getRecordIdsBuilderList()) {
-                    String sourceUri = DependencyRecords.formatUri(checkpointUri, id.build());
-                    recordUrisBySourceUri.put(
-                            sourceUri,
-                            DependencyRecords.formatUri(
-                                    checkpointUri,
-                                    id.clearOwnerJobId().setCacheName(cacheName).build()));
-                }
+            for (int taskIndex = 0; taskIndex < completion.getObjectIdsCount(); taskIndex++) {
+                String name =
+                        RetainedResults.formatObjectUri(
+                                "", taskIndex, completion.getObjectIds(taskIndex));
+                copies.add(
+                        new Copy(
+                                checkpointUri + "/" + (firstStageIndex + index) + "/" + name,
+                                CacheEntries.formatStageUri(job, command.entry(), index) + name,
+                                completion.getStoredBytes(taskIndex)));
             }
         }
-        StoredCache cache = catalog.getCache(cacheName);
+        StoredCache cache = catalog.getCache(CacheEntries.formatCachePath(job));
         long byteCount = copies.stream().mapToLong(Copy::length).sum();
         // An earlier leader can have saved it.
         if (cache.hasEntry(command.entry(), byteCount)) {
@@ -156,9 +131,14 @@ public final class CacheWriter {
                 copies, copy -> store.copyObject(store.headObject(copy.sourceUri()), copy.uri()));
         // Entries share these, so a damaged one is replaced.
         ParallelTransfers.transferAll(
-                List.copyOf(recordUrisBySourceUri.entrySet()),
-                uris -> copyRecord(uris.getKey(), uris.getValue()));
-        cache.writeEntry(entry.build(), byteCount);
+                command.dependencyIds(),
+                id ->
+                        copyRecord(
+                                DependencyRecords.formatUri(checkpointUri, id),
+                                DependencyRecords.formatUri(
+                                        checkpointUri,
+                                        CacheEntries.createDependencyId(job, id.getDigest()))));
+        cache.writeEntry(command.entry(), byteCount);
     }
 
     private void copyRecord(String sourceUri, String uri) throws IOException {

@@ -7,7 +7,9 @@ import com.google.protobuf.Parser;
 import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.CacheEntry;
+import io.spotline.protocol.message.CacheIndex;
 import io.spotline.protocol.message.CacheUse;
+import io.spotline.storage.object.ListPage;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
@@ -16,9 +18,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,8 +39,19 @@ record StoredCache(ObjectStore store, String uri) {
             Pattern.compile("(([0-9a-f]{32})-[0-9a-f]{16})-(\\d{1,18})");
     private static final int NAME_DIGIT_COUNT = 16;
 
-    /** What the name of a descriptor says. {@code byteCount} is the size of the entry's data. */
-    record Descriptor(String uri, String entryId, String keyId, long byteCount) {
+    /** Below this many entries, a request for each takes about a second. */
+    private static final int MIN_INDEXED_COUNT = 256;
+
+    /** A larger descriptor stands for so much work that its request does not matter. */
+    private static final int MAX_INDEXED_BYTES = 4096;
+
+    private static final long MAX_INDEX_BYTES = 128 << 20;
+
+    /**
+     * What a listing says about a descriptor of {@code length} bytes. {@code byteCount} is the size
+     * of the entry's data.
+     */
+    record Descriptor(String uri, long length, String entryId, String keyId, long byteCount) {
         String getVersion() {
             return entryId.substring(keyId.length());
         }
@@ -55,6 +71,7 @@ record StoredCache(ObjectStore store, String uri) {
                 descriptors.add(
                         new Descriptor(
                                 object.uri(),
+                                object.length(),
                                 name.group(1),
                                 name.group(2),
                                 Long.parseLong(name.group(3))));
@@ -64,9 +81,77 @@ record StoredCache(ObjectStore store, String uri) {
         return descriptors;
     }
 
-    /** Returns empty if the descriptor is absent or damaged. */
-    Optional<CacheEntry> readEntry(Descriptor descriptor) throws IOException {
-        return readMessage(descriptor.uri(), CacheEntry.parser());
+    /** Returns the entries by their ids, except those whose descriptors are absent or damaged. */
+    Map<String, CacheEntry> readEntries(List<Descriptor> descriptors) throws IOException {
+        return addEntries(
+                descriptors.size() < MIN_INDEXED_COUNT ? Map.of() : readIndex(), descriptors);
+    }
+
+    private Map<String, CacheEntry> addEntries(
+            Map<String, CacheEntry> index, List<Descriptor> descriptors) throws IOException {
+        Map<String, CacheEntry> entriesById = new ConcurrentHashMap<>();
+        List<Descriptor> unindexed = new ArrayList<>();
+        for (Descriptor descriptor : descriptors) {
+            CacheEntry entry = index.get(descriptor.entryId());
+            if (entry == null) {
+                unindexed.add(descriptor);
+            } else {
+                entriesById.put(descriptor.entryId(), entry);
+            }
+        }
+        ParallelTransfers.transferAll(
+                unindexed,
+                descriptor ->
+                        readMessage(descriptor.uri(), CacheEntry.parser())
+                                .ifPresent(entry -> entriesById.put(descriptor.entryId(), entry)));
+        return entriesById;
+    }
+
+    /**
+     * The index only saves requests: an entry never changes, and counts only while its descriptor
+     * is listed.
+     */
+    private Map<String, CacheEntry> readIndex() throws IOException {
+        Map<String, CacheEntry> entriesById = new HashMap<>();
+        readMessage(uri + "index", CacheIndex.parser())
+                .ifPresent(
+                        index ->
+                                index.getEntriesList()
+                                        .forEach(
+                                                entry ->
+                                                        entriesById.put(
+                                                                CacheEntries.formatEntryId(entry),
+                                                                entry)));
+        return entriesById;
+    }
+
+    /** Writes the index again if it lacks many of the newest small entries. */
+    void updateIndex() throws IOException {
+        List<Descriptor> descriptors = new ArrayList<>();
+        long byteCount = 0;
+        for (Descriptor descriptor : listDescriptors()) {
+            if (descriptor.length() <= MAX_INDEXED_BYTES
+                    && (byteCount += descriptor.length()) <= MAX_INDEX_BYTES) {
+                descriptors.add(descriptor);
+            }
+        }
+        Map<String, CacheEntry> index =
+                descriptors.size() < MIN_INDEXED_COUNT ? Map.of() : readIndex();
+        if (descriptors.stream()
+                        .filter(descriptor -> !index.containsKey(descriptor.entryId()))
+                        .count()
+                >= MIN_INDEXED_COUNT) {
+            writeMessage(
+                    uri + "index",
+                    CacheIndex.newBuilder()
+                            .addAllEntries(addEntries(index, descriptors).values())
+                            .build());
+        }
+    }
+
+    boolean isEmpty() throws IOException {
+        ListPage listing = store.listAllPages(uri, false);
+        return listing.directoryUris().isEmpty() && listing.objects().isEmpty();
     }
 
     boolean hasEntry(CacheEntry entry, long byteCount) throws IOException {
@@ -121,11 +206,6 @@ record StoredCache(ObjectStore store, String uri) {
 
     String formatUseUri(CacheUse use) {
         return uri + "uses/" + Identifiers.formatId(use.getJobId());
-    }
-
-    void deleteAllObjects() throws IOException {
-        store.deletePrefix(uri + "entries");
-        store.deletePrefix(uri);
     }
 
     private void writeMessage(String objectUri, MessageLite message) throws IOException {

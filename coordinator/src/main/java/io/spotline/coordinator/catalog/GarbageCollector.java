@@ -45,7 +45,7 @@ public final class GarbageCollector {
                 leader.getDecisions().awaitLogged(leader.getState().getPosition().getSequence());
                 jars.deleteJarsBefore(generation);
                 deleteExpiredTaskLogs(leader);
-                caches.deleteUnusedEntries();
+                caches.collectCaches();
             } catch (IOException e) {
                 LOG.warn("cannot free old objects in the store: {}", e.toString());
             }

@@ -133,6 +133,10 @@ public final class LeaderService {
         if (outcome == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
             return;
         }
+        if (outcome == RecordOutcome.RECORD_OUTCOME_CACHE_DELETED) {
+            commitSubmission(submission);
+            return;
+        }
         if (outcome == RecordOutcome.RECORD_OUTCOME_DATA_RELEASED) {
             throw ResumptionPlanner.createRefusal(
                     submission.getOptions().getResumedJobId(),
@@ -278,14 +282,29 @@ public final class LeaderService {
         awaitDecision();
     }
 
+    /** Shows no deletion that is not in the decision log. */
     public CacheList listCaches() throws IOException, InterruptedException {
         confirmState();
-        return leader.getCaches().listCaches();
+        CacheList list = leader.getCaches().listCaches();
+        awaitDecision();
+        return list;
     }
 
+    /**
+     * Returns once the deletion is in the decision log, and the objects are deleted. Deleting twice
+     * succeeds.
+     */
     public void deleteCache(String name) throws IOException, InterruptedException {
         confirmState();
-        leader.getCaches().deleteCache(name);
+        Optional<Long> userId = leader.getCaches().commitDeletion(name);
+        awaitDecision();
+        if (userId.isPresent()) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "the unfinished job %s uses the cache %s"
+                            .formatted(Identifiers.formatId(userId.get()), name));
+        }
+        confirmNoFence();
+        leader.getCaches().deleteEarlierGenerations(name);
     }
 
     public AttemptPage listAttempts(long jobId, double sinceEpochSeconds)

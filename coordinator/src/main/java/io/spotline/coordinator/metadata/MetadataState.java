@@ -1,5 +1,6 @@
 package io.spotline.coordinator.metadata;
 
+import io.spotline.protocol.message.CacheDeleted;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.RecordOutcome;
@@ -43,6 +44,7 @@ public final class MetadataState {
     private final Map<Long, String> reservedOutputsByJobId = new LinkedHashMap<>();
     private final SequencedMap<Long, Long> cleanedBytesByJobId = new LinkedHashMap<>();
     private final Map<String, Long> clusterSequencesByKey = new HashMap<>();
+    private final Map<String, Long> generationsByCacheName = new HashMap<>();
     private final List<StatePosition> earlierPositions = new ArrayList<>();
     private long cleanedBytes;
     private long idleJarGenerationCount;
@@ -87,7 +89,12 @@ public final class MetadataState {
         MetadataRecord record = proposal.getRecord();
         RetainedJob job = jobsById.get(record.getJobId());
         boolean isAccepted;
-        if (record.getJobId() == 0) {
+        if (proposal.hasCacheDeleted()) {
+            CacheDeleted deletion = proposal.getCacheDeleted();
+            isAccepted =
+                    deletion.getGeneration() == getCacheGeneration(deletion.getCacheName()) + 1
+                            && findCacheUser(deletion.getCacheName()).isEmpty();
+        } else if (record.getJobId() == 0) {
             isAccepted =
                     record.hasPriceChanged()
                             || record.hasStatistics()
@@ -109,6 +116,10 @@ public final class MetadataState {
                     && findRetainingEnd(submission.getResumption().getSourceJobId()).isEmpty()) {
                 return RecordOutcome.RECORD_OUTCOME_DATA_RELEASED;
             }
+            if (submission.getCacheLookup().getGeneration()
+                    != getCacheGeneration(submission.getOptions().getCacheName())) {
+                return RecordOutcome.RECORD_OUTCOME_CACHE_DELETED;
+            }
             isAccepted = job == null;
         } else {
             isAccepted = job != null && job.acceptsRecord(proposal);
@@ -125,6 +136,11 @@ public final class MetadataState {
             idleJarGenerationCount =
                     Math.max(idleJarGenerationCount, added.getIdleJarGenerationCount());
             String key = record.getRecordCase() + ":" + record.getPriceChanged().getPool();
+            if (added.hasCacheDeleted()) {
+                CacheDeleted deletion = added.getCacheDeleted();
+                generationsByCacheName.put(deletion.getCacheName(), deletion.getGeneration());
+                key = "cache:" + deletion.getCacheName();
+            }
             Long supersededSequence = clusterSequencesByKey.put(key, added.getSequence());
             if (supersededSequence != null) {
                 recordsBySequence.remove(supersededSequence);
@@ -190,6 +206,7 @@ public final class MetadataState {
             reservedOutputsByJobId.clear();
             cleanedBytesByJobId.clear();
             clusterSequencesByKey.clear();
+            generationsByCacheName.clear();
             earlierPositions.clear();
             cleanedBytes = 0;
             idleJarGenerationCount = 0;
@@ -315,6 +332,24 @@ public final class MetadataState {
         return committed.getRecord().hasJobEnded()
                 ? recordsBySequence.getOrDefault(committed.getSequence(), committed)
                 : committed;
+    }
+
+    /** Returns how often the cache has been deleted. */
+    public synchronized long getCacheGeneration(String cacheName) {
+        return generationsByCacheName.getOrDefault(cacheName, 0L);
+    }
+
+    /** Returns an unfinished job that uses the cache. */
+    public synchronized Optional<Long> findCacheUser(String cacheName) {
+        return reservedOutputsByJobId.keySet().stream()
+                .filter(
+                        jobId ->
+                                Objects.requireNonNull(jobsById.get(jobId))
+                                        .getSubmission()
+                                        .getOptions()
+                                        .getCacheName()
+                                        .equals(cacheName))
+                .findFirst();
     }
 
     public synchronized boolean isJobUnfinished(long jobId) {

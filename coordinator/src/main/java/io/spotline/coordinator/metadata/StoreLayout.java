@@ -16,7 +16,7 @@ public record StoreLayout(String storeUri) {
                     "(checkpoints|task-logs)/[0-9a-f]{16}/.*|jars/\\d+/([0-9a-f]{64}\\.jar)?"
                             + "|caches/"
                             + CacheEntries.NAME_REGEX
-                            + "/((entries|data|uses|dependencies)/(?s:.*))?"
+                            + "/(\\d+/(index|(entries|data|uses|dependencies)/(?s:.*))?)?"
                             + "|decisions/\\d{12}|groups/\\d+/(descriptor|lease|probe|directories|c\\d)?");
 
     /**

@@ -94,6 +94,9 @@ public final class ReusedParts {
             JobSubmitted job, CommitDecided commit, Map<PartId, String> sourceUrisByPart) {
         Map<Long, String> sourceUrisByObjectId = new HashMap<>();
         for (BranchLookup branch : job.getCacheLookup().getBranchesList()) {
+            if (!CacheEntries.isHit(branch)) {
+                continue;
+            }
             String filesUri = CacheEntries.formatFilesUri(job, branch.getEntry());
             branch.getEntry().getStagesList().stream()
                     .flatMap(stage -> stage.getCompletion().getObjectIdsList().stream())

@@ -12,7 +12,7 @@ class EntrySelectionTest {
     private static final long NOW_MICROS = 100;
     private static final List<Descriptor> DESCRIPTORS =
             Stream.of("a-3", "b-2", "a-1", "c-1", "unused-1")
-                    .map(id -> new Descriptor("", id, id.split("-", 2)[0], 10))
+                    .map(id -> new Descriptor("", 1, id, id.split("-", 2)[0], 10))
                     .toList();
 
     private static CacheUse createUse(

@@ -27,10 +27,12 @@ final class BranchReports {
     static BranchCounts countBranches(JobRun job) {
         return BranchCounts.newBuilder()
                 .setPendingCount(job.branches.getPendingCount())
-                .setCachedCount(job.cache.getCachedCount())
+                .setCachedCount(job.cache.hits.getCount())
                 .setRunningCount(job.branches.getRunningBranches().size())
                 .setCompletedCount(
-                        job.branches.getEndedBranches().size() - job.branches.getFailures().size())
+                        job.branches.getEndedBranches().size()
+                                - job.branches.getFailures().size()
+                                + job.cache.hits.getCount())
                 .setFailedCount(job.branches.getFailures().size())
                 .build();
     }
@@ -61,6 +63,7 @@ final class BranchReports {
         job.branches
                 .getRunningBranches()
                 .forEach(branch -> addBranch(branch, sumsByIndex, createReport));
+        addHits(job, sumsByIndex);
         sumsByIndex.forEach(
                 (index, sum) -> {
                     BranchCounts counts = sum.getBranchCounts();
@@ -106,11 +109,7 @@ final class BranchReports {
         int[] branchCounts = new int[graph.getBranchShapesCount()];
         graph.getBranchesList().forEach(branch -> branchCounts[branch.getShapeIndex()]++);
         for (int shapeIndex = 0; shapeIndex < branchCounts.length; shapeIndex++) {
-            for (int index :
-                    graph.getBranchShapes(shapeIndex).getStagesList().stream()
-                            .mapToInt(ShapeStage::getTemplateIndex)
-                            .distinct()
-                            .toArray()) {
+            for (int index : listTemplateIndexes(graph, shapeIndex)) {
                 BranchCounts.Builder counts =
                         sumsByIndex
                                 .computeIfAbsent(index, _ -> StageReport.newBuilder())
@@ -118,6 +117,43 @@ final class BranchReports {
                 counts.setPendingCount(counts.getPendingCount() + branchCounts[shapeIndex]);
             }
         }
+    }
+
+    private static int[] listTemplateIndexes(StageGraph graph, int shapeIndex) {
+        return graph.getBranchShapes(shapeIndex).getStagesList().stream()
+                .mapToInt(ShapeStage::getTemplateIndex)
+                .distinct()
+                .toArray();
+    }
+
+    /** A hit adds no tasks, bytes or time. */
+    private static void addHits(JobRun job, Map<Integer, StageReport.Builder> sumsByIndex) {
+        StageGraph graph = job.submission.getGraph();
+        for (int shapeIndex = 0; shapeIndex < graph.getBranchShapesCount(); shapeIndex++) {
+            int hitCount = job.cache.hits.getCount(shapeIndex);
+            for (int index : hitCount == 0 ? new int[0] : listTemplateIndexes(graph, shapeIndex)) {
+                BranchCounts.Builder counts =
+                        Objects.requireNonNull(sumsByIndex.get(index)).getBranchCountsBuilder();
+                counts.setPendingCount(counts.getPendingCount() - hitCount)
+                        .setCompletedCount(counts.getCompletedCount() + hitCount)
+                        .setCachedCount(counts.getCachedCount() + hitCount);
+            }
+        }
+        job.cache
+                .hits
+                .getSideOutputsByTemplateIndex()
+                .forEach(
+                        (index, values) ->
+                                addSideOutput(
+                                        values, Objects.requireNonNull(sumsByIndex.get(index))));
+    }
+
+    private static void addSideOutput(StageReport.Builder stage, StageReport.Builder sum) {
+        sum.setRejectedRecordCount(sum.getRejectedRecordCount() + stage.getRejectedRecordCount());
+        stage.getCountersMap()
+                .forEach(
+                        (name, value) ->
+                                sum.putCounters(name, sum.getCountersOrDefault(name, 0) + value));
     }
 
     /** A branch can have several stages of one template stage, such as one for each lane. */
@@ -181,13 +217,8 @@ final class BranchReports {
                 .setSourceBytes(sum.getSourceBytes() + stage.getSourceBytes())
                 .setSpilledBytes(sum.getSpilledBytes() + stage.getSpilledBytes())
                 .setComputeSeconds(sum.getComputeSeconds() + stage.getComputeSeconds())
-                .setRejectedRecordCount(
-                        sum.getRejectedRecordCount() + stage.getRejectedRecordCount())
                 .setCopyCount(Math.max(sum.getCopyCount(), stage.getCopyCount()));
-        stage.getCountersMap()
-                .forEach(
-                        (name, value) ->
-                                sum.putCounters(name, sum.getCountersOrDefault(name, 0) + value));
+        addSideOutput(stage, sum);
         if (!stage.getAdvice().isEmpty()) {
             sum.setAdvice(stage.getAdvice());
         }

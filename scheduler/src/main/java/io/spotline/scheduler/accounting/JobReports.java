@@ -32,7 +32,9 @@ public final class JobReports {
         if (job.submission.hasCacheLookup()) {
             job.counters
                     .setCacheName(job.submission.getOptions().getCacheName())
-                    .setReusedComputeSeconds(job.reuse.originalComputeMicros / 1e6);
+                    .setReusedComputeSeconds(
+                            (job.reuse.originalComputeMicros + job.cache.hits.getComputeMicros())
+                                    / 1e6);
         }
         if (!job.branches.getScatters().isEmpty()) {
             job.counters.setBranchCounts(BranchReports.countBranches(job));

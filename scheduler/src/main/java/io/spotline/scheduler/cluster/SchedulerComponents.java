@@ -183,7 +183,7 @@ final class SchedulerComponents {
                         outages,
                         expectedWorkers,
                         outbox);
-        cacher = new BranchCacher(reuser, checkpoints, outbox);
+        cacher = new BranchCacher(reuser, lineage, attempts, progress, checkpoints, outbox);
         retainedJobs = new RetainedJobs(fleet, outbox);
         inventories = new InventoryQueue(jobsById, catalog, lineage, outbox);
         diskArbiter =

@@ -38,9 +38,7 @@ public final class BranchAdmitter {
     public void admitBranches(JobRun job) {
         boolean followsRunningScatter = false;
         for (ScatterRun scatter : job.branches.getScatters()) {
-            if (job.cache.isUndecided(scatter)) {
-                return;
-            }
+
             if (scatter.hasPendingBranches()) {
                 boolean hasSharedInputs =
                         scatter.sharedStages.stream().allMatch(StageRun::isCompleted);
@@ -52,8 +50,10 @@ public final class BranchAdmitter {
                     return;
                 }
             }
-            // The template stages have kept the shared stages for the pending branches.
-            if (!scatter.templateStages.isEmpty()
+            // The template stages have kept the shared stages for the branches that had not
+            // started.
+            if (!scatter.hasUnstartedBranches()
+                    && !scatter.templateStages.isEmpty()
                     && !scatter.templateStages.getFirst().lineage.isAbandoned) {
                 scatter.templateStages.forEach(lineage::abandonStage);
             }

@@ -70,6 +70,11 @@ public final class Lineage {
         updateRetention(stage);
     }
 
+    /** Has {@code gatherStage} read {@code producer} instead of its stand-in. */
+    public void replaceInput(StageRun gatherStage, StageRun standIn, StageRun producer) {
+        gatherStage.replaceInput(standIn, producer, changedPartitions);
+    }
+
     /** Call once no first run of a task of {@code stage} reads its inputs any more. */
     public static void endFirstReads(StageRun stage) {
         for (StageRun input : stage.inputs) {

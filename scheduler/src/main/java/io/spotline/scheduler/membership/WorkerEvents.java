@@ -149,6 +149,8 @@ public final class WorkerEvents {
             } else if (partition.isAvailable()
                     || partition.isRestorable()
                     || task.getPublishesRuns() != partition.task.publishesRuns()
+                    // It can be waiting for a stand-in that its branch has replaced since.
+                    || (!task.getInputsFetched() && partition.stage.plan.hasGather())
                     || (task.hasRange()
                             && (!task.getInputsFetched() || partition.task.isIndivisible))) {
                 attempts.cancelLease(

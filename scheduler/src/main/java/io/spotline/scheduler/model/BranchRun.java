@@ -13,7 +13,11 @@ public final class BranchRun {
         /** Its {@code branch_failed} record has been proposed. */
         FAILING,
         FAILED,
-        COMPLETED
+        COMPLETED,
+        /**
+         * A hit: it has only the stand-ins of its sinks and gathered stages; see {@link CacheHits}.
+         */
+        CACHED
     }
 
     public final ScatterRun scatter;
@@ -67,5 +71,9 @@ public final class BranchRun {
 
     public int getRejectedRecordCount() {
         return rejectedRecordCount;
+    }
+
+    public boolean isCached() {
+        return state == State.CACHED;
     }
 }

@@ -14,7 +14,10 @@ import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.TaskSpec;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -33,6 +36,9 @@ public final class InputEdges {
      * resolution.
      */
     private final SortedMap<Integer, Edge> gatheredEdges = new TreeMap<>();
+
+    /** From the stages that will replace their stand-ins in {@link #gatheredEdges}. */
+    private Map<StageRun, Edge> replacementEdges = Map.of();
 
     /** Empty until the stage is resolved. */
     private List<StageLayouts.InputShape> shapes = List.of();
@@ -58,8 +64,50 @@ public final class InputEdges {
 
     Edge addGatheredEdge(StageRun producer) {
         Edge edge = new Edge(producer, stage, Edge.GATHERED, InputKind.INPUT_KIND_NARROW);
-        gatheredEdges.put(producer.index, edge);
+        gatheredEdges.put(producer.getOriginalIndex(), edge);
         return edge;
+    }
+
+    Edge addReplacementEdge(StageRun producer) {
+        if (replacementEdges.isEmpty()) {
+            replacementEdges = new HashMap<>();
+        }
+        Edge edge = new Edge(producer, stage, Edge.GATHERED, InputKind.INPUT_KIND_NARROW);
+        replacementEdges.put(producer, edge);
+        return edge;
+    }
+
+    /**
+     * Moves all demand from the stand-in of {@code producer} to it. Returns the stand-in's edge, if
+     * any.
+     */
+    @Nullable Edge replaceGatheredEdge(StageRun producer, Queue<Partition> changedPartitions) {
+        Edge edge = Objects.requireNonNull(replacementEdges.remove(producer));
+        Edge standInEdge = gatheredEdges.replace(producer.index, edge);
+        if (standInEdge != null && !stage.isResolved() && !stage.isCompleted()) {
+            standInEdge.addWideDemand(-1, changedPartitions);
+            return standInEdge;
+        }
+        if (standInEdge != null && stage.isResolved()) {
+            StageRun standIn = standInEdge.producer;
+            for (Partition partition : standIn.partitions) {
+                producer.partitions
+                        .get(partition.index)
+                        .addDemand(partition.demandCount, changedPartitions);
+                partition.addDemand(-partition.demandCount, changedPartitions);
+            }
+            narrowEdges.set(narrowEdges.indexOf(standInEdge), edge);
+            narrowPartitions =
+                    narrowPartitions.stream()
+                            .map(
+                                    partition ->
+                                            partition.stage == standIn
+                                                    ? producer.partitions.get(partition.index)
+                                                    : partition)
+                            .toList();
+        }
+        edge.addWideDemand(-1, changedPartitions);
+        return standInEdge;
     }
 
     @Nullable Edge removeGatheredEdge(StageRun producer) {

@@ -2,10 +2,16 @@ package io.spotline.scheduler.model;
 
 import io.spotline.plan.BranchPlans;
 import io.spotline.plan.ConditionalStages;
+import io.spotline.protocol.CacheEntries;
+import io.spotline.protocol.message.BranchLookup;
+import io.spotline.protocol.message.BranchShape;
+import io.spotline.protocol.message.CacheEntry;
+import io.spotline.protocol.message.CachedStage;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -13,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The branches of one job. A branch has stages only once it has started. */
@@ -22,6 +29,11 @@ public final class JobBranches {
     private final StageGraph graph;
     private final List<ScatterRun> scatters = new ArrayList<>();
     private final @Nullable BranchRun[] branchesByIndex;
+
+    /** The branches that do not start, because the cache may have them or has them. */
+    private final BitSet withheldIndexes = new BitSet();
+
+    private final int[] unconditionalCountsByShape;
     private final List<BranchRun> startedBranches = new ArrayList<>();
     private final Set<BranchRun> runningBranches = new LinkedHashSet<>();
     private final List<BranchRun> endedBranches = new ArrayList<>();
@@ -35,6 +47,85 @@ public final class JobBranches {
         for (int index = 0; index < graph.getScattersCount(); index++) {
             scatters.add(new ScatterRun(graph, index, planStages));
         }
+        unconditionalCountsByShape =
+                graph.getBranchShapesList().stream()
+                        .mapToInt(JobBranches::countUnconditionalStages)
+                        .toArray();
+        List<BranchLookup> lookups = job.submission.getCacheLookup().getBranchesList();
+        for (int index = 0; index < branchesByIndex.length; index++) {
+            if (index < lookups.size() && CacheEntries.isHit(lookups.get(index))) {
+                withheldIndexes.set(index);
+                getScatter(index).undecidedCount++;
+            } else {
+                addPendingBranch(index);
+            }
+        }
+    }
+
+    private ScatterRun getScatter(int branchIndex) {
+        return scatters.get(plans.getScatterIndex(branchIndex));
+    }
+
+    private void addPendingBranch(int branchIndex) {
+        ScatterRun scatter = getScatter(branchIndex);
+        scatter.pendingIndexes.add(branchIndex);
+        scatter.computedCount++;
+        scatter.totalSourceBytes += BranchRun.estimateSourceBytes(graph.getBranches(branchIndex));
+    }
+
+    /** Returns whether the cache entry of a branch awaits its checks. */
+    boolean isUndecided(int branchIndex) {
+        return withheldIndexes.get(branchIndex) && !job.cache.hits.isHit(branchIndex);
+    }
+
+    /** Has a branch computed instead of taken from the cache. Does nothing if it is already. */
+    public void releaseBranch(int branchIndex) {
+        if (!withheldIndexes.get(branchIndex)) {
+            return;
+        }
+        if (isUndecided(branchIndex)) {
+            getScatter(branchIndex).undecidedCount--;
+        } else {
+            job.cache.withdrawHit(branchIndex);
+            job.addUsedStageCount(countUnconditionalStages(branchIndex));
+        }
+        withheldIndexes.clear(branchIndex);
+        addPendingBranch(branchIndex);
+    }
+
+    /** Creates the hit of an undecided branch. Its stand-ins have no results yet. */
+    BranchRun createHit(int branchIndex, CacheEntry entry) {
+        ScatterRun scatter = getScatter(branchIndex);
+        BranchRun hit = new BranchRun(scatter, branchIndex, graph.getBranches(branchIndex), -1);
+        hit.state = BranchRun.State.CACHED;
+        for (CachedStage cached : entry.getStagesList()) {
+            if (!cached.hasCompletion()) {
+                continue;
+            }
+            int stageIndex = plans.getFirstStageIndex(branchIndex) + cached.getShapeStageIndex();
+            StageRun standIn = job.cache.hits.createStandIn(hit, stageIndex);
+            hit.stages.add(standIn);
+            if (!standIn.isSink()) {
+                scatter.cachedBytes +=
+                        cached.getCompletion().getStoredBytesList().stream()
+                                .mapToLong(Long::longValue)
+                                .sum();
+            }
+            for (StageRun gatherStage : scatter.gatherStages) {
+                if (!gatherStage.isCompleted()
+                        && findGatheredIndex(branchIndex, gatherStage) == stageIndex) {
+                    gatherStage.connectGatheredInput(standIn);
+                }
+            }
+        }
+        job.addUsedStageCount(hit.stages.size() - countUnconditionalStages(branchIndex));
+        scatter.undecidedCount--;
+        advanceIfEnded(scatter);
+        return hit;
+    }
+
+    public int findGatheredIndex(int branchIndex, StageRun gatherStage) {
+        return plans.findGatheredStageIndex(branchIndex, gatherStage.plan.getGather());
     }
 
     public List<ScatterRun> getScatters() {
@@ -55,28 +146,23 @@ public final class JobBranches {
     }
 
     public int getPendingCount() {
-        return branchesByIndex.length - startedBranches.size();
+        return branchesByIndex.length - startedBranches.size() - job.cache.hits.getCount();
     }
 
     /** Returns the number of the branches' stages that run whatever the size of their tables. */
     int countUnconditionalStages() {
-        int[] countsByShape =
-                graph.getBranchShapesList().stream()
-                        .mapToInt(
-                                shape ->
-                                        (int)
-                                                shape.getStagesList().stream()
-                                                        .filter(
-                                                                stage ->
-                                                                        !ConditionalStages
-                                                                                .endsInCondition(
-                                                                                        stage
-                                                                                                .getInputsList()))
-                                                        .count())
-                        .toArray();
-        return graph.getBranchesList().stream()
-                .mapToInt(branch -> countsByShape[branch.getShapeIndex()])
-                .sum();
+        return IntStream.range(0, branchesByIndex.length).map(this::countUnconditionalStages).sum();
+    }
+
+    private int countUnconditionalStages(int branchIndex) {
+        return unconditionalCountsByShape[graph.getBranches(branchIndex).getShapeIndex()];
+    }
+
+    private static int countUnconditionalStages(BranchShape shape) {
+        return (int)
+                shape.getStagesList().stream()
+                        .filter(stage -> !ConditionalStages.endsInCondition(stage.getInputsList()))
+                        .count();
     }
 
     /** Returns null unless the branch of the stage has started. */
@@ -101,7 +187,9 @@ public final class JobBranches {
         if (branch != null) {
             return branch;
         }
-        ScatterRun scatter = scatters.get(plans.getScatterIndex(branchIndex));
+        // The records of an earlier leader show that it has computed the branch.
+        releaseBranch(branchIndex);
+        ScatterRun scatter = getScatter(branchIndex);
         branch =
                 new BranchRun(
                         scatter,
@@ -127,12 +215,12 @@ public final class JobBranches {
             scatter.unresolvedSlotCount += countInitialSlots(stage);
         }
         for (StageRun gatherStage : scatter.gatherStages) {
-            // A conditional stage can be skipped before the branches end.
-            if (!gatherStage.isCompleted()) {
-                gatherStage.connectGatheredInput(
-                        job.stages.get(
-                                plans.findGatheredStageIndex(
-                                        branchIndex, gatherStage.plan.getGather())));
+            StageRun producer = job.stages.get(findGatheredIndex(branchIndex, gatherStage));
+            if (job.cache.hits.isDamaged(branchIndex)) {
+                gatherStage.connectReplacement(producer);
+            } else if (!gatherStage.isCompleted()) {
+                // A conditional stage can be skipped before the branches end.
+                gatherStage.connectGatheredInput(producer);
             }
         }
         job.updateDepths(branch.stages);
@@ -155,7 +243,7 @@ public final class JobBranches {
 
     /** Call before {@code stage} gets its tasks. */
     void recordResolution(StageRun stage) {
-        if (stage.branch != null) {
+        if (stage.branch != null && !stage.branch.isCached()) {
             stage.branch.scatter.unresolvedSlotCount -= countInitialSlots(stage);
         }
     }
@@ -165,7 +253,7 @@ public final class JobBranches {
      */
     public void recordCompletion(StageRun stage) {
         BranchRun branch = stage.branch;
-        if (branch != null) {
+        if (branch != null && !branch.isCached()) {
             branch.completedStageCount++;
             branch.peakBytes =
                     Math.max(
@@ -237,6 +325,10 @@ public final class JobBranches {
         ScatterRun scatter = branch.scatter;
         scatter.runningCount--;
         scatter.runningSourceBytes -= branch.sourceBytes;
+        advanceIfEnded(scatter);
+    }
+
+    private void advanceIfEnded(ScatterRun scatter) {
         if (scatter.hasEnded()) {
             job.advancedStages.addAll(scatter.gatherStages);
         }

@@ -7,7 +7,7 @@ import io.spotline.protocol.message.BranchLookup;
 import io.spotline.protocol.message.CacheEntry;
 import io.spotline.protocol.message.CacheMiss;
 import io.spotline.protocol.message.DependencyChanges;
-import io.spotline.protocol.message.DependencyRecordId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,23 +17,40 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which branches a job takes from its cache, and which it has yet to save. Empty without a cache.
  */
 public final class JobCache {
+    private static final String SPOT_CHECK_REASON = "it is a spot check of the cache's entries";
     private static final int MAX_REASON_COUNT = 100;
     private static final int MAX_NAME_COUNT = 100;
 
+    public final CacheHits hits;
     private final JobRun job;
     private final List<BranchLookup> lookups;
-    private final Set<ScatterRun> undecidedScatters = new LinkedHashSet<>();
-    private final BitSet cachedIndexes = new BitSet();
+
+    /** The scatters whose entries wait for the checks of their dependencies and shared datasets. */
+    private final Set<ScatterRun> uncheckedScatters = new LinkedHashSet<>();
+
+    /** The spot checks for which the other entries of each scatter wait. */
+    private final Map<ScatterRun, List<BranchRun>> spotChecksByScatter = new LinkedHashMap<>();
+
+    private final BitSet spotCheckIndexes = new BitSet();
+
+    /** The entries that a spot check has put in doubt. */
+    private final BitSet doubtfulIndexes = new BitSet();
+
+    /** The completed branches that have yet to replace their hits. */
+    private final Queue<BranchRun> repairedBranches = new ArrayDeque<>();
+
     private final Map<String, CacheMiss.Builder> missesByReason = new LinkedHashMap<>();
     private final Map<StageRun, Long> digestsBySharedStage = new HashMap<>();
-    private Map<DependencyRecordId, String> differencesById = Map.of();
+    private final Map<Long, String> differencesByDependencyDigest = new HashMap<>();
 
     /** The completed branches whose checkpoints are awaited, in the order of their completion. */
     private final Set<BranchRun> uploadingBranches = new LinkedHashSet<>();
@@ -44,12 +61,10 @@ public final class JobCache {
     JobCache(JobRun job) {
         this.job = job;
         lookups = job.submission.getCacheLookup().getBranchesList();
-        for (ScatterRun scatter : job.branches.getScatters()) {
-            if (streamBranchIndexes(scatter)
-                    .anyMatch(index -> getEntry(index).getStagesCount() > 0)) {
-                undecidedScatters.add(scatter);
-            }
-        }
+        hits = new CacheHits(job);
+        job.branches.getScatters().stream()
+                .filter(scatter -> scatter.undecidedCount > 0)
+                .forEach(uncheckedScatters::add);
         for (int index = 0; index < lookups.size(); index++) {
             if (!lookups.get(index).getMissReason().isEmpty()) {
                 addMiss(index, lookups.get(index).getMissReason());
@@ -57,77 +72,111 @@ public final class JobCache {
         }
     }
 
-    private IntStream streamBranchIndexes(ScatterRun scatter) {
-        return IntStream.range(
-                scatter.firstBranchIndex,
-                Math.min(lookups.size(), scatter.firstBranchIndex + scatter.branchCount));
-    }
-
-    /** The entry has stages only if the lookup has found it. */
+    /** The entry has results only if the lookup has found it. */
     public CacheEntry getEntry(int branchIndex) {
         return lookups.get(branchIndex).getEntry();
     }
 
-    /**
-     * Returns whether the entries of {@code scatter} wait for their checks, so that no branch may
-     * start.
-     */
-    public boolean isUndecided(ScatterRun scatter) {
-        return undecidedScatters.contains(scatter);
-    }
-
     public void applyChanges(DependencyChanges changes) {
-        differencesById = new HashMap<>();
-        CacheEntries.indexDependencyIds(job.submission)
+        CacheEntries.indexDependencyDigests(job.submission)
                 .forEach(
-                        (id, index) -> {
+                        (digest, index) -> {
                             if (changes.containsDifferencesByStageIndex(index)) {
-                                differencesById.put(
-                                        id, changes.getDifferencesByStageIndexOrThrow(index));
+                                differencesByDependencyDigest.put(
+                                        digest, changes.getDifferencesByStageIndexOrThrow(index));
                             }
                         });
     }
 
     /**
-     * Decides the entries of a scatter whose checks are possible, and returns the branches that
-     * take theirs; empty if there is no such scatter. The result depends only on the job's records.
+     * Decides the entries whose checks have become possible, and returns the new hits. The result
+     * depends only on the job's records.
      */
-    public Optional<List<Integer>> decideNextScatter() {
-        if (undecidedScatters.isEmpty() || job.reuse.isAwaitingDependencies) {
-            return Optional.empty();
+    public List<BranchRun> decideEntries() {
+        if (job.reuse.isAwaitingDependencies
+                || (uncheckedScatters.isEmpty() && spotChecksByScatter.isEmpty())) {
+            return List.of();
         }
-        return undecidedScatters.stream()
-                .filter(scatter -> scatter.sharedStages.stream().allMatch(StageRun::isCompleted))
-                .findFirst()
-                .map(this::decideScatter);
-    }
-
-    private List<Integer> decideScatter(ScatterRun scatter) {
-        undecidedScatters.remove(scatter);
-        List<Integer> hitIndexes = new ArrayList<>();
-        for (int index :
-                streamBranchIndexes(scatter)
-                        .filter(index -> getEntry(index).getStagesCount() > 0)
-                        .toArray()) {
-            Optional<String> difference = findDifference(index);
-            if (difference.isPresent()) {
-                addMiss(index, difference.get());
-            } else {
-                cachedIndexes.set(index);
-                hitIndexes.add(index);
+        for (ScatterRun scatter : List.copyOf(uncheckedScatters)) {
+            if (scatter.sharedStages.stream().allMatch(StageRun::isCompleted)) {
+                uncheckedScatters.remove(scatter);
+                startSpotChecks(scatter);
             }
         }
-        return hitIndexes;
+        List<BranchRun> newHits = new ArrayList<>();
+        for (ScatterRun scatter : List.copyOf(spotChecksByScatter.keySet())) {
+            List<BranchRun> checks = Objects.requireNonNull(spotChecksByScatter.get(scatter));
+            if (checks.stream().noneMatch(job.branches.getRunningBranches()::contains)) {
+                spotChecksByScatter.remove(scatter);
+                newHits.addAll(finishSpotChecks(scatter, checks));
+            }
+        }
+        return newHits;
+    }
+
+    private List<Integer> listUndecidedIndexes(ScatterRun scatter) {
+        return scatter.streamBranchIndexes().filter(job.branches::isUndecided).boxed().toList();
+    }
+
+    private void startSpotChecks(ScatterRun scatter) {
+        for (int index : listUndecidedIndexes(scatter)) {
+            findDifference(index).ifPresent(reason -> rejectEntry(index, reason));
+        }
+        List<BranchRun> checks = new ArrayList<>();
+        for (int index : SpotChecks.chooseBranches(job, listUndecidedIndexes(scatter))) {
+            spotCheckIndexes.set(index);
+            rejectEntry(index, SPOT_CHECK_REASON);
+            checks.add(job.branches.startBranch(index));
+        }
+        spotChecksByScatter.put(scatter, checks);
+    }
+
+    private List<BranchRun> finishSpotChecks(ScatterRun scatter, List<BranchRun> checks) {
+        Optional<String> difference =
+                checks.stream()
+                        .flatMap(branch -> SpotChecks.findDifference(job, branch).stream())
+                        .findFirst();
+        List<BranchRun> newHits = new ArrayList<>();
+        for (int index : listUndecidedIndexes(scatter)) {
+            if (difference.isPresent()) {
+                doubtfulIndexes.set(index);
+                rejectEntry(index, difference.get());
+            } else {
+                newHits.add(job.branches.createHit(index, getEntry(index)));
+                hits.addHit(newHits.getLast());
+            }
+        }
+        if (difference.isPresent()) {
+            checks.forEach(branch -> doubtfulIndexes.set(branch.index));
+        }
+        return newHits;
+    }
+
+    private void rejectEntry(int branchIndex, String reason) {
+        addMiss(branchIndex, reason);
+        job.branches.releaseBranch(branchIndex);
+    }
+
+    void withdrawHit(int branchIndex) {
+        hits.markDamaged(branchIndex);
+        addMiss(branchIndex, "a file of its entry is absent or damaged");
+    }
+
+    /** Returns the branches whose entries no later job should take. */
+    public IntStream streamDiscardedIndexes() {
+        return IntStream.concat(doubtfulIndexes.stream(), hits.streamDamagedIndexes());
+    }
+
+    /** Removes and returns a completed branch whose hit is damaged, if any. */
+    public @Nullable BranchRun pollRepairedBranch() {
+        return repairedBranches.poll();
     }
 
     private Optional<String> findDifference(int branchIndex) {
         CacheEntry entry = getEntry(branchIndex);
-        if (job.findStage(job.branches.plans.getFirstStageIndex(branchIndex)) != null) {
-            return Optional.of("it had started before a recovery");
-        }
         return entry.getSharedDataDigest() == digestSharedData(branchIndex)
-                ? CacheEntries.streamDependencyIds(entry)
-                        .map(differencesById::get)
+                ? entry.getDependencyDigestsList().stream()
+                        .map(differencesByDependencyDigest::get)
                         .filter(Objects::nonNull)
                         .findFirst()
                 : Optional.of("a shared dataset that it reads has changed");
@@ -169,19 +218,15 @@ public final class JobCache {
         return missesByReason.values().stream().map(CacheMiss.Builder::build).toList();
     }
 
-    public IntStream streamCachedIndexes() {
-        return cachedIndexes.stream();
-    }
-
-    public int getCachedCount() {
-        return cachedIndexes.cardinality();
-    }
-
     void recordCompletion(BranchRun branch) {
+        if (hits.isDamaged(branch.index)) {
+            repairedBranches.add(branch);
+        }
         if (!lookups.isEmpty()
                 && lookups.get(branch.index).hasEntry()
-                && !cachedIndexes.get(branch.index)
-                && !branch.stages.isEmpty()) {
+                && !branch.stages.isEmpty()
+                && (!spotCheckIndexes.get(branch.index)
+                        || SpotChecks.findDifference(job, branch).isPresent())) {
             uploadingBranches.add(branch);
             unsavedCountsByScatter.merge(branch.scatter, 1, Integer::sum);
         }

@@ -85,9 +85,8 @@ public final class JobReuse {
                 : cachedStagesByIndex.getOrDefault(stageIndex, StageReuse.getDefaultInstance());
     }
 
-    /** Call after {@link #applyChanges}. */
+    /** {@code stage} is the stand-in of a hit. */
     public void addCachedStage(StageRun stage, StageResult result) {
-        addComputeMicros(stage.plan, result.getCompletion());
         cachedStagesByIndex.put(stage.index, StageReuse.newBuilder().setResult(result).build());
     }
 

@@ -234,8 +234,8 @@ public final class JobRun {
             usedStageCount += stage.isUnused() ? 0 : 1;
         }
         branches = new JobBranches(this, planStages);
-        stages = new JobStages(Collections.unmodifiableList(planStages), branches);
         cache = new JobCache(this);
+        stages = new JobStages(Collections.unmodifiableList(planStages), branches, cache.hits);
         usedStageCount += branches.countUnconditionalStages();
         updateDepths(planStages);
     }
@@ -265,6 +265,10 @@ public final class JobRun {
     /** Call when {@code stage} is excluded. If it has completed, it stays in both counts. */
     void removeIncompleteStage(StageRun stage) {
         usedStageCount -= stage.isCompleted() || stage.isUnused() ? 0 : 1;
+    }
+
+    void addUsedStageCount(int stageCount) {
+        usedStageCount += stageCount;
     }
 
     /** Call when the conditional {@code stage} has turned out to run. */

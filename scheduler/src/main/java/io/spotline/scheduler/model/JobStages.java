@@ -8,14 +8,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stages of one job: those of its plan, followed by those of the branches that have started. A
- * loop over all of them takes time in proportion to the branches, so no scheduling pass has one.
+ * The stages of one job: those of its plan, followed by those of the branches that have started,
+ * and by the stand-ins of cached ones. A loop over all of them takes time in proportion to the
+ * branches, so no scheduling pass has one.
  */
 public final class JobStages implements Iterable<StageRun> {
     private final List<StageRun> planStages;
     private final JobBranches branches;
+    private final CacheHits hits;
 
-    JobStages(List<StageRun> planStages, JobBranches branches) {
+    JobStages(List<StageRun> planStages, JobBranches branches, CacheHits hits) {
+        this.hits = hits;
         this.planStages = planStages;
         this.branches = branches;
     }
@@ -24,7 +27,7 @@ public final class JobStages implements Iterable<StageRun> {
      * Returns the stage, and starts its branch if needed, as for the record of an earlier leader.
      */
     public StageRun get(int stageIndex) {
-        if (stageIndex >= planStages.size()) {
+        if (stageIndex >= planStages.size() && stageIndex < branches.plans.getStageCount()) {
             branches.startBranch(branches.plans.findBranchIndex(stageIndex));
         }
         return Objects.requireNonNull(findStage(stageIndex));
@@ -32,7 +35,7 @@ public final class JobStages implements Iterable<StageRun> {
 
     @Nullable StageRun findStage(int stageIndex) {
         if (stageIndex < 0 || stageIndex >= branches.plans.getStageCount()) {
-            return null;
+            return hits.findStandIn(stageIndex);
         }
         return stageIndex < planStages.size()
                 ? planStages.get(stageIndex)
@@ -57,7 +60,7 @@ public final class JobStages implements Iterable<StageRun> {
     }
 
     public Stream<StageRun> stream() {
-        return streamStages(branches.getStartedBranches());
+        return Stream.concat(streamStages(branches.getStartedBranches()), hits.streamStandIns());
     }
 
     @Override

@@ -3,12 +3,10 @@ package io.spotline.scheduler.model;
 import io.spotline.plan.BranchPlans;
 import io.spotline.protocol.message.Scatter;
 import io.spotline.protocol.message.StageGraph;
-import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.stream.IntStream;
 
 /** Sums over the branches of one scatter. Only {@link JobBranches} changes them. */
@@ -28,8 +26,14 @@ public final class ScatterRun {
     final int firstBranchIndex;
     final int branchCount;
 
-    /** The indexes of the branches that may not have started, those with the most input first. */
-    final Deque<Integer> pendingIndexes;
+    /** Has all pending branches, and others too. Those with the most input are first. */
+    final Queue<Integer> pendingIndexes;
+
+    /** The number of branches that the job computes: those that no cache entry withholds. */
+    int computedCount;
+
+    /** The number of branches whose cache entries await their checks. */
+    int undecidedCount;
 
     int startedCount;
     int runningCount;
@@ -45,7 +49,12 @@ public final class ScatterRun {
     long completedSourceBytes;
     long completedPeakBytes;
     long completedComputeMicros;
-    final long totalSourceBytes;
+
+    /** Of the branches that the job computes. */
+    long totalSourceBytes;
+
+    /** The stored size of the gathered datasets of the hits. */
+    long cachedBytes;
 
     /** The stored size of the gathered datasets of the completed branches. */
     long gatheredBytes;
@@ -74,22 +83,30 @@ public final class ScatterRun {
                         .stream()
                         .mapToLong(BranchRun::estimateSourceBytes)
                         .toArray();
-        totalSourceBytes = Arrays.stream(sourceBytes).sum();
         pendingIndexes =
-                IntStream.range(firstBranchIndex, firstBranchIndex + branchCount)
-                        .boxed()
-                        .sorted(
-                                Comparator.comparingLong(
-                                        index -> -sourceBytes[index - firstBranchIndex]))
-                        .collect(Collectors.toCollection(ArrayDeque::new));
+                new PriorityQueue<>(
+                        Comparator.<Integer>comparingLong(
+                                        index -> -sourceBytes[index - firstBranchIndex])
+                                .thenComparingInt(index -> index));
     }
 
     public boolean hasPendingBranches() {
-        return startedCount < branchCount;
+        return startedCount < computedCount;
     }
 
     public boolean hasEnded() {
-        return !hasPendingBranches() && runningCount == 0;
+        return !hasPendingBranches() && runningCount == 0 && undecidedCount == 0;
+    }
+
+    /**
+     * Returns whether a branch can still start, if only because its cache entry turns out damaged.
+     */
+    public boolean hasUnstartedBranches() {
+        return startedCount < branchCount;
+    }
+
+    IntStream streamBranchIndexes() {
+        return IntStream.range(firstBranchIndex, firstBranchIndex + branchCount);
     }
 
     /** Returns whether at most one of the branches is not excluded. */
@@ -107,7 +124,9 @@ public final class ScatterRun {
 
     /** Returns the size of the gathered datasets that wait for their readers. */
     public long getWaitingBytes() {
-        return gatherStages.stream().allMatch(StageRun::isCompleted) ? 0 : gatheredBytes;
+        return gatherStages.stream().allMatch(StageRun::isCompleted)
+                ? 0
+                : gatheredBytes + cachedBytes;
     }
 
     /**
@@ -117,7 +136,7 @@ public final class ScatterRun {
         double addedBytes =
                 (double) addedCount
                         * (totalSourceBytes - completedSourceBytes - runningSourceBytes)
-                        / Math.max(1, branchCount - startedCount);
+                        / Math.max(1, computedCount - startedCount);
         double peakFactor =
                 completedCount == 0
                         ? INITIAL_PEAK_FACTOR
@@ -132,7 +151,7 @@ public final class ScatterRun {
         return completedCount == 0
                 ? 0
                 : completedComputeMicros
-                        * weighBranches((double) totalSourceBytes, branchCount)
+                        * weighBranches((double) totalSourceBytes, computedCount)
                         / weighBranches((double) completedSourceBytes, completedCount);
     }
 
@@ -143,7 +162,7 @@ public final class ScatterRun {
     /** Returns the size of the gathered datasets of all branches, of which {@code stage} is one. */
     public double estimateGatheredBytes(StageRun stage) {
         return (gatheredBytes + stage.results.estimateStoredBytes())
-                * branchCount
+                * computedCount
                 / (completedCount + 1);
     }
 }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -107,11 +108,14 @@ public final class StageRun {
         this.index = index;
         this.plan = plan;
         this.counters = counters;
-        // The stages of branches follow the first template stage of their scatter.
+        // The stages of branches follow the first template stage of their scatter, and each its
+        // stand-in.
         sortKey =
                 branch == null
                         ? (long) index << 32
-                        : branch.scatter.templateStages.getFirst().sortKey + index;
+                        : branch.scatter.templateStages.getFirst().sortKey
+                                + 2L * getOriginalIndex()
+                                + (branch.isCached() ? 0 : 1);
         demand =
                 Resources.fromMessage(plan.getCommandResources())
                         .withMinMemory(counters.raisedMemoryBytes);
@@ -168,6 +172,32 @@ public final class StageRun {
         producer.outputEdges.add(inputEdges.addGatheredEdge(producer));
         producer.consumers.add(this);
         inputs.add(producer);
+    }
+
+    /**
+     * Keeps {@code producer} for this stage, which still reads its stand-in until {@link
+     * #replaceInput}.
+     */
+    void connectReplacement(StageRun producer) {
+        producer.outputEdges.add(inputEdges.addReplacementEdge(producer));
+        producer.consumers.add(this);
+    }
+
+    /**
+     * Reads {@code producer} instead of {@code standIn}. Once resolved, they must have equal
+     * partitions.
+     */
+    public void replaceInput(
+            StageRun standIn, StageRun producer, Queue<Partition> changedPartitions) {
+        standIn.outputEdges.remove(inputEdges.replaceGatheredEdge(producer, changedPartitions));
+        inputs.replaceAll(input -> input == standIn ? producer : input);
+    }
+
+    /** Returns the index, or for a stand-in that of the stage for which it stands. */
+    public int getOriginalIndex() {
+        return branch != null && branch.isCached()
+                ? index - job.branches.plans.getStageCount()
+                : index;
     }
 
     void disconnectGatheredInput(StageRun producer) {
@@ -249,6 +279,10 @@ public final class StageRun {
         lineage.missingIndexes.clear();
         lineage.runnableRanks.clear();
         lineage.restorableIndexes.clear();
+    }
+
+    public List<Long> listDigests() {
+        return partitions.stream().map(partition -> partition.digest).toList();
     }
 
     public boolean hasRunPartitions() {

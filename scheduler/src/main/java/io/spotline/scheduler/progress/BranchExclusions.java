@@ -37,7 +37,7 @@ public final class BranchExclusions {
     Optional<Failure> excludeBranch(StageRun stage, Failure failure) {
         BranchRun branch = stage.branch;
         int maxCount = stage.job.submission.getOptions().getMaxFailedBranchCount();
-        if (branch == null || maxCount == 0) {
+        if (branch == null || maxCount == 0 || stage.job.cache.hits.isDamaged(branch.index)) {
             return Optional.of(failure);
         }
         if (stage.job.branches.countExcludedBranches() >= maxCount) {

@@ -139,7 +139,7 @@ public final class JobProgress {
         if (!job.isEnding
                 && job.rejectedRecordCount
                         > job.submission.getGraph().getRejectsOutput().getMaxRecordCount()) {
-            describeExcess(JobCommits.listAcceptedStages(job))
+            describeExcess(job, JobCommits.listStageSums(job))
                     .ifPresent(failure -> failJob(job, failure));
         }
     }
@@ -150,29 +150,35 @@ public final class JobProgress {
         if (branch != null
                 && branch.getRejectedRecordCount()
                         > stage.job.submission.getGraph().getRejectsOutput().getMaxRecordCount()) {
-            describeExcess(branch.getStages())
+            describeExcess(
+                            stage.job,
+                            branch.getStages().stream().map(JobCommits::sumStage).toList())
                     .ifPresent(failure -> failBranchOrJob(stage, failure));
         }
     }
 
     /** Names the first record beyond the limit, among those of the tasks that have finished. */
-    private static Optional<Failure> describeExcess(List<StageRun> stages) {
-        RejectsOutput output = stages.getFirst().job.submission.getGraph().getRejectsOutput();
-        return stages.stream()
+    private static Optional<Failure> describeExcess(JobRun job, List<SideOutputs.StageSum> sums) {
+        RejectsOutput output = job.submission.getGraph().getRejectsOutput();
+        return sums.stream()
                 .flatMap(
                         stage ->
-                                stage
-                                        .results
-                                        .sideOutput
-                                        .sumResults()
-                                        .getRejectedRecordsList()
-                                        .stream()
+                                stage.sum().getRejectedRecordsList().stream()
                                         .map(
                                                 record ->
                                                         SideOutputs.describeExcess(record, output)
-                                                                .setStageName(stage.plan.getName())
+                                                                .setStageName(
+                                                                        stage.stage().getName())
                                                                 .setBranchName(
-                                                                        stage.getBranchName())
+                                                                        stage.stage()
+                                                                                        .getIsInBranch()
+                                                                                ? job.branches
+                                                                                        .plans
+                                                                                        .describeTask(
+                                                                                                stage
+                                                                                                        .stageIndex())
+                                                                                        .getName()
+                                                                                : "")
                                                                 .build()))
                 .skip(output.getMaxRecordCount())
                 .findFirst();
@@ -215,18 +221,6 @@ public final class JobProgress {
      * result.
      */
     public void failStaleReuse(StageRun stage, String evidence) {
-        if (stage.branch != null) {
-            failJob(
-                    stage.job,
-                    Failure.newBuilder()
-                            .setMessage(
-                                    "the cache entry of %s is damaged, and cannot be rebuilt: %s. The entry is discarded, so submit the job again"
-                                            .formatted(stage, evidence))
-                            .setStageName(stage.plan.getName())
-                            .setBranchName(stage.getBranchName())
-                            .build());
-            return;
-        }
         String sourceId =
                 Identifiers.formatId(stage.job.submission.getResumption().getSourceJobId());
         String releaseName = stage.job.submission.getGraph().getCapturedState().getReleaseName();

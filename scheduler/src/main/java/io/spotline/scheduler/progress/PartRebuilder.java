@@ -1,6 +1,7 @@
 package io.spotline.scheduler.progress;
 
 import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.model.BranchRun;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Partition;
 import io.spotline.scheduler.model.StageRun;
@@ -34,13 +35,20 @@ public final class PartRebuilder {
                                     .distinct()
                                     .flatMap(stage -> findSegmentStage(stage).stream())
                                     .forEach(this::discardSegments);
-                            for (Partition part : damagedParts) {
-                                part.discardObject();
-                                lineage.markChanged(part);
-                                lineage.addDemand(part, 1);
-                            }
+                            damagedParts.forEach(this::rebuildPart);
                         });
         lineage.propagateChanges();
+    }
+
+    private void rebuildPart(Partition part) {
+        BranchRun branch = part.stage.branch;
+        if (branch != null && branch.isCached()) {
+            part.stage.job.branches.releaseBranch(branch.index);
+        } else {
+            part.discardObject();
+            lineage.markChanged(part);
+            lineage.addDemand(part, 1);
+        }
     }
 
     /** Writes the stored segments again if {@code stage} assembles named files from them. */

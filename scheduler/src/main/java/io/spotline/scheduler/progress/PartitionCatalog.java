@@ -137,11 +137,17 @@ public final class PartitionCatalog {
     }
 
     /**
-     * Call after a restore of {@code partition}. Fails the job if only the store had the result.
+     * Call after a restore of {@code partition}. If only the store had the result, fails the job,
+     * or has the branch of a hit computed.
      */
     public void checkRestoredObject(Partition partition) {
         StageRun stage = partition.stage;
-        if (partition.isIrreplaceable() && partition.objectId == 0) {
+        if (!partition.isIrreplaceable() || partition.objectId != 0) {
+            return;
+        }
+        if (stage.branch != null && stage.branch.isCached()) {
+            stage.job.branches.releaseBranch(stage.branch.index);
+        } else {
             progress.failJob(
                     stage.job,
                     Failure.newBuilder()

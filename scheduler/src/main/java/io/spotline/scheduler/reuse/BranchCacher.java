@@ -1,9 +1,17 @@
 package io.spotline.scheduler.reuse;
 
 import io.spotline.protocol.CacheEntries;
+import io.spotline.protocol.DependencyRecords;
 import io.spotline.protocol.message.CacheEntry;
+import io.spotline.protocol.message.CachedStage;
+import io.spotline.protocol.message.DependencySummary;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.SideOutput;
+import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageResult;
 import io.spotline.scheduler.SchedulerCommand;
+import io.spotline.scheduler.lineage.Attempts;
+import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.model.BranchRun;
 import io.spotline.scheduler.model.CheckpointState;
 import io.spotline.scheduler.model.JobListener;
@@ -11,17 +19,19 @@ import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
 import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.progress.JobProgress;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
- * Gives a job the branches of its cache as completed ones, and has its other branches saved. As
- * with any reused stage, an object that is absent or damaged is rebuilt, and must have its digest.
+ * Gives a job the branches of its cache as completed ones, and has its other branches saved. The
+ * branch of a hit with an absent or damaged file runs, and replaces it.
  */
 public final class BranchCacher implements JobListener {
     /** Bounds the time of a scheduling pass. */
@@ -32,11 +42,23 @@ public final class BranchCacher implements JobListener {
 
     private final Map<JobRun, Long> uploadDeadlineMicrosByJob = new HashMap<>();
     private final StageReuser reuser;
+    private final Lineage lineage;
+    private final Attempts attempts;
+    private final JobProgress progress;
     private final CheckpointTransfers checkpoints;
     private final Outbox outbox;
 
-    public BranchCacher(StageReuser reuser, CheckpointTransfers checkpoints, Outbox outbox) {
+    public BranchCacher(
+            StageReuser reuser,
+            Lineage lineage,
+            Attempts attempts,
+            JobProgress progress,
+            CheckpointTransfers checkpoints,
+            Outbox outbox) {
         this.reuser = reuser;
+        this.lineage = lineage;
+        this.attempts = attempts;
+        this.progress = progress;
         this.checkpoints = checkpoints;
         this.outbox = outbox;
     }
@@ -46,29 +68,79 @@ public final class BranchCacher implements JobListener {
      * records.
      */
     public void adoptBranches(JobRun job) {
-        Optional<List<Integer>> indexes = job.cache.decideNextScatter();
-        while (indexes.isPresent()) {
-            indexes.get().forEach(index -> adoptBranch(job.branches.startBranch(index)));
-            indexes = job.cache.decideNextScatter();
+        job.cache.decideEntries().forEach(hit -> adoptHit(job, hit));
+        for (BranchRun branch; (branch = job.cache.pollRepairedBranch()) != null; ) {
+            replaceHit(job, branch);
         }
     }
 
-    private void adoptBranch(BranchRun branch) {
-        for (int index = 0; index < branch.getStages().size(); index++) {
-            StageRun stage = branch.getStages().get(index);
-            CacheEntry entry = stage.job.cache.getEntry(branch.index);
-            StageResult.Builder result = entry.getStages(index).toBuilder();
-            if (result.hasCompletion()) {
-                result.getCompletionBuilder().setStageIndex(stage.index);
+    private void adoptHit(JobRun job, BranchRun hit) {
+        CacheEntry entry = job.cache.getEntry(hit.index);
+        Iterator<StageRun> standIns = hit.getStages().iterator();
+        for (CachedStage cached : entry.getStagesList()) {
+            if (!cached.hasCompletion()) {
+                continue;
             }
-            if (result.hasStoredFiles()) {
+            StageRun standIn = standIns.next();
+            StageCompleted completion = cached.getCompletion();
+            StageResult.Builder result =
+                    StageResult.newBuilder()
+                            .setLayout(cached.getLayout())
+                            .setCompletion(
+                                    completion.toBuilder()
+                                            .setStageIndex(standIn.index)
+                                            .addAllComputeMicros(
+                                                    Collections.nCopies(
+                                                            completion.getDigestsCount(), 0L)));
+            if (!standIn.isSink()) {
                 result.getStoredFilesBuilder()
                         .setPrefixUri(
-                                CacheEntries.formatStageUri(stage.job.submission, entry, index));
+                                CacheEntries.formatStageUri(
+                                        job.submission, entry, cached.getShapeStageIndex()))
+                        .addAllObjectIds(completion.getObjectIdsList());
             }
-            stage.job.reuse.addCachedStage(stage, result.build());
-            reuser.adoptStage(stage);
+            job.reuse.addCachedStage(standIn, result.build());
+            reuser.adoptStage(standIn);
         }
+    }
+
+    /** A stage that is resolved may have read the hit, so it must get the same partitions. */
+    private void replaceHit(JobRun job, BranchRun branch) {
+        Map<StageRun, StageRun> producersByGatherStage = new LinkedHashMap<>();
+        for (StageRun gatherStage : branch.scatter.gatherStages) {
+            StageRun producer =
+                    job.stages.get(job.branches.findGatheredIndex(branch.index, gatherStage));
+            StageRun standIn = job.cache.hits.getStandIn(producer);
+            if (gatherStage.isResolved() && !producer.listDigests().equals(standIn.listDigests())) {
+                progress.failJob(
+                        job,
+                        Failure.newBuilder()
+                                .setMessage(
+                                        "the cache entry of %s is damaged, and the branch has now given other records than those that %s has started to read. The entry is discarded, so submit the job again"
+                                                .formatted(producer, gatherStage))
+                                .setStageName(producer.plan.getName())
+                                .setBranchName(branch.name)
+                                .build());
+                return;
+            }
+            gatherStage.attempts.stream()
+                    .filter(
+                            attempt ->
+                                    gatherStage
+                                            .inputEdges
+                                            .listProducers(attempt.task)
+                                            .contains(standIn))
+                    .toList()
+                    .forEach(attempts::cancelAttempt);
+            producersByGatherStage.put(gatherStage, producer);
+        }
+        producersByGatherStage.forEach(
+                (gatherStage, producer) ->
+                        lineage.replaceInput(
+                                gatherStage, job.cache.hits.getStandIn(producer), producer));
+        producersByGatherStage
+                .values()
+                .forEach(producer -> checkpoints.applyRelease(job.cache.hits.getStandIn(producer)));
     }
 
     /** Starts the checkpoints of completed branches, and has those with all checkpoints copied. */
@@ -79,26 +151,24 @@ public final class BranchCacher implements JobListener {
         for (BranchRun branch : job.cache.listUploadingBranches(MAX_UPLOADING_BRANCH_COUNT)) {
             List<StageRun> unsavedStages =
                     branch.getStages().stream()
-                            .filter(stage -> isStored(stage) && !hasAllObjects(stage))
+                            .filter(stage -> stage.isGathered() && !hasAllObjects(stage))
                             .toList();
-            Optional<String> doubt =
-                    branch.getStages().stream()
-                            .filter(StageRun::isResolved)
-                            .map(
-                                    stage ->
-                                            stage.results
-                                                    .sideOutput
-                                                    .sumResults()
-                                                    .getDependencies()
-                                                    .getUnprovenReason())
-                            .filter(reason -> !reason.isEmpty())
-                            .findFirst();
-            if (doubt.isPresent()) {
+            DependencySummary dependencies =
+                    DependencyRecords.combineSummaries(
+                            branch.getStages().stream()
+                                    .map(
+                                            stage ->
+                                                    stage.results
+                                                            .sideOutput
+                                                            .sumResults()
+                                                            .getDependencies())
+                                    .toList());
+            if (!dependencies.getUnprovenReason().isEmpty()) {
                 if (job.isFirstDecision(branch.getStages().getFirst().planIndex, "cache")) {
                     outbox.logMessage(
                             job.id,
                             "the branch %s, and any like it, is not saved in the cache: %s"
-                                    .formatted(branch.name, doubt.get()));
+                                    .formatted(branch.name, dependencies.getUnprovenReason()));
                 }
                 job.cache.finishSave(branch);
             } else if (job.isCommitDecided
@@ -112,21 +182,16 @@ public final class BranchCacher implements JobListener {
                         new SchedulerCommand.SaveEntry(
                                 job.submission,
                                 branch.index,
+                                branch.getStages().getFirst().index,
                                 branch.getStages().stream().map(stage -> stage.plan).toList(),
-                                describeEntry(job, branch)));
+                                describeEntry(job, branch, dependencies),
+                                dependencies.getRecordIdsList()));
             } else {
                 unsavedStages.stream()
                         .filter(stage -> stage.checkpoint.state == CheckpointState.NONE)
                         .forEach(checkpoints::startCheckpoint);
             }
         }
-    }
-
-    /**
-     * A nondeterministic stage is stored, because a repair of the entry could not compute it again.
-     */
-    private static boolean isStored(StageRun stage) {
-        return stage.isResolved() && (stage.isGathered() || stage.plan.getIsNondeterministic());
     }
 
     private static boolean hasAllObjects(StageRun stage) {
@@ -150,22 +215,44 @@ public final class BranchCacher implements JobListener {
                                 job, _ -> nowMicros + FAILURE_TIMEOUT_MICROS);
     }
 
-    private static CacheEntry describeEntry(JobRun job, BranchRun branch) {
+    private static CacheEntry describeEntry(
+            JobRun job, BranchRun branch, DependencySummary dependencies) {
         CacheEntry.Builder entry =
                 job.cache.getEntry(branch.index).toBuilder()
                         .clearStages()
+                        .clearDependencyDigests()
                         .setVersionMicros(job.submission.getCacheLookup().getTimeMicros())
-                        .setSharedDataDigest(job.cache.digestSharedData(branch.index));
-        for (StageRun stage : branch.getStages()) {
-            StageResult.Builder result = entry.addStagesBuilder();
-            if (stage.isResolved()) {
-                result.setLayout(stage.layout)
-                        .setCompletion(Objects.requireNonNull(stage.results.completion));
+                        .setSharedDataDigest(job.cache.digestSharedData(branch.index))
+                        .setComputeMicros(
+                                branch.getStages().stream()
+                                        .mapToLong(stage -> stage.results.computeMicros)
+                                        .sum());
+        dependencies.getRecordIdsList().forEach(id -> entry.addDependencyDigests(id.getDigest()));
+        for (int index = 0; index < branch.getStages().size(); index++) {
+            StageRun stage = branch.getStages().get(index);
+            CachedStage.Builder cached = CachedStage.newBuilder().setShapeStageIndex(index);
+            SideOutput sideOutput =
+                    stage.results.sideOutput.sumResults().toBuilder().clearDependencies().build();
+            if (!sideOutput.equals(SideOutput.getDefaultInstance())) {
+                cached.setSideOutput(sideOutput);
             }
-            if (isStored(stage)) {
-                stage.partitions.forEach(
-                        partition ->
-                                result.getStoredFilesBuilder().addObjectIds(partition.objectId));
+            if (stage.isSink() || stage.isGathered()) {
+                cached.setLayout(stage.layout)
+                        .setCompletion(
+                                Objects.requireNonNull(stage.results.completion).toBuilder()
+                                        .clearStageIndex()
+                                        .clearCoreCount()
+                                        .clearComputeMicros()
+                                        .clearSpilledBytes()
+                                        .clearSideOutput()
+                                        .clearObjectIds()
+                                        .addAllObjectIds(
+                                                stage.partitions.stream()
+                                                        .map(partition -> partition.objectId)
+                                                        .toList()));
+            }
+            if (cached.hasCompletion() || cached.hasSideOutput()) {
+                entry.addStages(cached);
             }
         }
         return entry.build();
@@ -176,31 +263,19 @@ public final class BranchCacher implements JobListener {
         adoptBranches(job);
     }
 
-    /** Discards the entries of which the job has found an object absent or damaged. */
+    /**
+     * Discards the entries that the job has found damaged, or that a spot check has put in doubt.
+     */
     @Override
     public void removeJob(JobRun job) {
         uploadDeadlineMicrosByJob.remove(job);
         job.cache
-                .streamCachedIndexes()
-                .filter(
-                        index ->
-                                job.branches.startBranch(index).getStages().stream()
-                                        .anyMatch(BranchCacher::hasLostObject))
+                .streamDiscardedIndexes()
                 .forEach(
                         index ->
                                 outbox.addCommand(
                                         new SchedulerCommand.DiscardEntry(
-                                                job.submission.getOptions().getCacheName(),
+                                                CacheEntries.formatCachePath(job.submission),
                                                 job.cache.getEntry(index))));
-    }
-
-    private static boolean hasLostObject(StageRun stage) {
-        StageResult result = stage.job.reuse.getStage(stage.index).getResult();
-        List<Long> objectIds =
-                stage.isSink()
-                        ? result.getCompletion().getObjectIdsList()
-                        : result.getStoredFiles().getObjectIdsList();
-        return IntStream.range(0, objectIds.size())
-                .anyMatch(index -> stage.partitions.get(index).objectId != objectIds.get(index));
     }
 }

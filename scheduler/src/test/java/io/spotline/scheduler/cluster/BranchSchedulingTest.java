@@ -1,9 +1,9 @@
 package io.spotline.scheduler.cluster;
 
+import static io.spotline.scheduler.cluster.BranchGraphs.COHORT_INDEX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.BranchCounts;
-import io.spotline.protocol.message.BranchShape;
 import io.spotline.protocol.message.BranchTask;
 import io.spotline.protocol.message.CommitDecided;
 import io.spotline.protocol.message.Failure;
@@ -12,7 +12,6 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
-import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.TaskFailed;
@@ -35,69 +34,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * The plan has a shared stage 0 and the cohort's sink 4. Each branch has a source (template 1), a
- * gathered stage that reads it and the shared one (2), and a sink (3).
- */
+/** The plan is that of {@link BranchGraphs}. */
 class BranchSchedulingTest {
-    private static final int COHORT_INDEX = 4;
 
     private final ScriptedCluster cluster = new ScriptedCluster();
     private long sourceBytes = 1000;
     private IntFunction<String> getUri = index -> "file:/input/" + index;
 
-    private static StageInput createInput(int stageIndex, InputKind kind) {
-        return StageInput.newBuilder().setStageIndex(stageIndex).setKind(kind).build();
-    }
-
     private void submitJob(int branchCount, int maxFailedCount, PolicyKind policy) {
         cluster.jobOptions =
                 JobOptions.newBuilder().setMaxFailedBranchCount(maxFailedCount).build();
         cluster.graphEditor =
-                graph -> {
-                    graph.clearStages();
-                    graph.addStagesBuilder().setName("shared").getSourceBuilder().addTasksBuilder();
-                    graph.addStagesBuilder().setName("read").setIsTemplate(true);
-                    graph.addStagesBuilder()
-                            .setName("call")
-                            .setIsTemplate(true)
-                            .addInputs(createInput(0, InputKind.INPUT_KIND_BROADCAST));
-                    graph.addStagesBuilder()
-                            .setName("write")
-                            .setIsTemplate(true)
-                            .setOutputKind(OutputKind.OUTPUT_KIND_SINK)
-                            .setOutputName("files");
-                    graph.addStagesBuilder()
-                            .setName("cohort")
-                            .setOutputKind(OutputKind.OUTPUT_KIND_SINK)
-                            .setOutputName("cohort")
-                            .getGatherBuilder();
-                    graph.addScattersBuilder()
-                            .setBranchCount(branchCount)
-                            .setFirstTemplateIndex(1)
-                            .setTemplateCount(3)
-                            .addSharedStageIndexes(0);
-                    BranchShape.Builder shape =
-                            graph.addBranchShapesBuilder().addGatheredStageIndexes(1);
-                    shape.addStagesBuilder().setTemplateIndex(1).setSourceIndex(0);
-                    shape.addStagesBuilder()
-                            .setTemplateIndex(2)
-                            .addInputs(createInput(0, InputKind.INPUT_KIND_NARROW))
-                            .addInputs(createInput(-1, InputKind.INPUT_KIND_BROADCAST));
-                    shape.addStagesBuilder()
-                            .setTemplateIndex(3)
-                            .addInputs(createInput(0, InputKind.INPUT_KIND_NARROW));
-                    for (int index = 0; index < branchCount; index++) {
-                        graph.addBranchesBuilder()
-                                .setName("b" + index)
-                                .addSourcesBuilder()
-                                .setGlob(getUri.apply(index))
-                                .addTasksBuilder()
-                                .setEstimatedBytes(sourceBytes)
-                                .addSplitsBuilder()
-                                .setUri(getUri.apply(index));
-                    }
-                };
+                graph -> BranchGraphs.replaceStages(graph, branchCount, sourceBytes, getUri);
         cluster.submitChain(1, 1, InputKind.INPUT_KIND_NARROW, policy);
     }
 

@@ -2,6 +2,7 @@ package io.spotline.scheduler.cluster;
 
 import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.AttemptPieces;
+import io.spotline.protocol.message.CacheLookup;
 import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.Failure;
@@ -50,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives a scheduler step by step: records commit at once, and tasks finish when a test says so.
@@ -84,6 +86,11 @@ final class ScriptedCluster {
 
     StageGraph graphOptions = StageGraph.getDefaultInstance();
     Consumer<StageGraph.Builder> graphEditor = _ -> {};
+
+    @Nullable CacheLookup cacheLookup;
+
+    /** The commands for the cache. A save finishes at once. */
+    final List<SchedulerCommand> cacheCommands = new ArrayList<>();
 
     long partitionBytes = 1000;
     long computeMicros = 1000;
@@ -196,6 +203,12 @@ final class ScriptedCluster {
                                         .setPolicy(policy.getName())
                                         .setMinWorkerCount(minWorkerCount)
                                         .setPriority(priority));
+        if (cacheLookup != null) {
+            submission
+                    .setCacheLookup(cacheLookup)
+                    .getDefinitionBuilder()
+                    .setCheckpointUri("file:/store/checkpoints/" + jobId);
+        }
         submission.getDefinitionBuilder().setJobId(jobId).setVerifyDeterminism(verifiesDeterminism);
         commitRecord(MetadataRecord.newBuilder().setJobId(jobId).setJobSubmitted(submission));
     }
@@ -340,6 +353,11 @@ final class ScriptedCluster {
                             events.add(new SchedulerEvent.RecordCommitted(record));
                         }
                     }
+                } else if (command instanceof SchedulerCommand.SaveEntry save) {
+                    cacheCommands.add(save);
+                    events.add(new SchedulerEvent.SaveFinished(JOB_ID, save.branchIndex()));
+                } else if (command instanceof SchedulerCommand.DiscardEntry) {
+                    cacheCommands.add(command);
                 } else if (command
                         instanceof
                         SchedulerCommand.SendMessage(long workerId, LeaderMessage message)) {

@@ -15,6 +15,7 @@ import java.util.List;
  * One branch for each of the comma-separated {@code samples}, whose numbers are in {@code
  * <input>/<sample>.txt}. The branch {@code gated} passes gate 0 of {@link GatedJob}, and the cohort
  * gate 1. The command of the branch {@code crashing} ends with the shell command {@code crash}.
+ * With {@code environment}, each branch also runs the program {@code sign} of that archive.
  */
 public final class SampleBranchesJob implements Job {
     record Row(String sample, long key, long value) {}
@@ -83,7 +84,14 @@ public final class SampleBranchesJob implements Job {
                 Command.create("cat", "-", sample + ".txt", "reference.txt")
                         .withSideFiles(input + "/" + sample + ".txt")
                         .withSideFiles(input + "/reference.txt");
-        return new Results(sums, sums.pipe(command, Row::toString).pipe(ownCommand, line -> line));
+        Dataset<String> lines = sums.pipe(command, Row::toString).pipe(ownCommand, line -> line);
+        String environment = pipeline.getArgument("environment", "");
+        return new Results(
+                sums,
+                environment.isEmpty()
+                        ? lines
+                        : lines.pipe(
+                                Command.create("sign").withEnvironment(environment), line -> line));
     }
 
     private static <T> Dataset<T> addGate(

@@ -1,0 +1,382 @@
+package io.spotline.scheduler.cluster;
+
+import static io.spotline.scheduler.cluster.BranchGraphs.COHORT_INDEX;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.BranchCounts;
+import io.spotline.protocol.message.BranchLookup;
+import io.spotline.protocol.message.CacheEntry;
+import io.spotline.protocol.message.CacheLookup;
+import io.spotline.protocol.message.CacheMiss;
+import io.spotline.protocol.message.CommitDecided;
+import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.FailureKind;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.JobOptions;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.StageInput;
+import io.spotline.protocol.message.TaskFailed;
+import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferKind;
+import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.SchedulerCommand.DiscardEntry;
+import io.spotline.scheduler.SchedulerCommand.SaveEntry;
+import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The plan is that of {@link BranchGraphs}. An earlier job has saved all of its branches. */
+class CachedBranchesTest {
+    private static final int BRANCH_COUNT = 12;
+    private static final int STAGE_COUNT = COHORT_INDEX + 1 + 3 * BRANCH_COUNT;
+
+    private ScriptedCluster cluster = new ScriptedCluster();
+    private final CacheLookup.Builder lookup = CacheLookup.newBuilder();
+    private final Set<Integer> computedIndexes = new TreeSet<>();
+    private final Set<Long> workerIds = new LinkedHashSet<>(List.of(1L));
+    private final Set<Integer> restoredStageIndexes = new HashSet<>();
+    private IntPredicate isDamaged = _ -> false;
+    private long branchDigest = 1;
+
+    @BeforeEach
+    void saveAllBranches() {
+        for (int index = 0; index < BRANCH_COUNT; index++) {
+            lookup.addBranchesBuilder()
+                    .setMissReason("new")
+                    .setEntry(CacheEntry.getDefaultInstance());
+        }
+        submitJob();
+        runUntil(cluster::isCommitDecided);
+        listSaves()
+                .forEach(
+                        save ->
+                                lookup.setBranches(
+                                        save.branchIndex(),
+                                        BranchLookup.newBuilder().setEntry(save.entry())));
+        cluster = new ScriptedCluster();
+        computedIndexes.clear();
+    }
+
+    private void submitJob() {
+        workerIds.forEach(workerId -> cluster.addWorker(workerId, 2));
+        cluster.cacheLookup = lookup.build();
+        cluster.jobOptions =
+                JobOptions.newBuilder().setCacheName("nightly").setMaxFailedBranchCount(1).build();
+        cluster.graphEditor =
+                graph ->
+                        BranchGraphs.replaceStages(
+                                graph, BRANCH_COUNT, 1000, index -> "file:/input/" + index);
+        cluster.submitChain(1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
+    }
+
+    private List<SaveEntry> listSaves() {
+        return cluster.cacheCommands.stream()
+                .filter(SaveEntry.class::isInstance)
+                .map(SaveEntry.class::cast)
+                .toList();
+    }
+
+    private static int findBranchIndex(int stageIndex) {
+        return (stageIndex % STAGE_COUNT - COHORT_INDEX - 1) / 3;
+    }
+
+    /**
+     * The cohort's task finishes only once it names no damaged hit, and its hits have been
+     * restored.
+     */
+    private boolean canFinish(Lease lease) {
+        return lease.task().getStageInputsList().stream()
+                .map(StageInput::getStageIndex)
+                .allMatch(index -> index < STAGE_COUNT || restoredStageIndexes.contains(index));
+    }
+
+    private void runStep() {
+        for (Map.Entry<Long, List<Transfer>> transfers : cluster.transfersByWorkerId.entrySet()) {
+            if (workerIds.contains(transfers.getKey()) && !transfers.getValue().isEmpty()) {
+                finishTransfer(transfers.getKey(), transfers.getValue().removeFirst());
+                return;
+            }
+        }
+        cluster.leases.stream()
+                .filter(this::canFinish)
+                .findFirst()
+                .ifPresentOrElse(this::finishTask, () -> cluster.advanceTime(100_000));
+    }
+
+    private void finishTask(Lease lease) {
+        if (lease.task().hasBranch()) {
+            computedIndexes.add(lease.task().getBranch().getBranchIndex());
+        }
+        cluster.finishTask(lease, lease.task().hasBranch() ? branchDigest : 1);
+    }
+
+    private void finishTransfer(long workerId, Transfer transfer) {
+        int stageIndex = transfer.getKey().getStageIndex();
+        boolean isRestoreOfHit =
+                transfer.getKind() == TransferKind.TRANSFER_KIND_RESTORE
+                        && stageIndex >= STAGE_COUNT;
+        boolean isCorrupt = isRestoreOfHit && isDamaged.test(findBranchIndex(stageIndex));
+        if (isRestoreOfHit && !isCorrupt) {
+            assertThat(transfer.getObjectUri()).startsWith("file:/store/caches/nightly/0/data/");
+            restoredStageIndexes.add(stageIndex);
+        }
+        cluster.reportEvent(
+                workerId,
+                WorkerEvent.newBuilder()
+                        .setTransferFinished(
+                                TransferFinished.newBuilder()
+                                        .setTransferId(transfer.getTransferId())
+                                        .setKind(transfer.getKind())
+                                        .setOutcome(
+                                                isCorrupt
+                                                        ? TransferOutcome
+                                                                .TRANSFER_OUTCOME_SOURCE_INVALID
+                                                        : TransferOutcome
+                                                                .TRANSFER_OUTCOME_SUCCEEDED)
+                                        .setPartition(
+                                                PartitionInfo.newBuilder()
+                                                        .setKey(transfer.getKey())
+                                                        .setDigest(transfer.getDigest()))));
+    }
+
+    private void runUntil(BooleanSupplier isDone) {
+        for (int step = 0; step < 5000 && !isDone.getAsBoolean(); step++) {
+            runStep();
+        }
+        assertThat(isDone.getAsBoolean()).as(cluster.createReport().getStallReason()).isTrue();
+    }
+
+    private boolean isCohortLeased() {
+        return cluster.leases.stream().anyMatch(lease -> lease.getStageIndex() == COHORT_INDEX);
+    }
+
+    private void replaceWorker(long workerId, long newWorkerId) {
+        cluster.removeWorker(workerId);
+        workerIds.remove(workerId);
+        workerIds.add(newWorkerId);
+        restoredStageIndexes.clear();
+        cluster.addWorker(newWorkerId, 2);
+    }
+
+    private CommitDecided getCommit() {
+        return cluster.records.stream()
+                .filter(MetadataRecord::hasCommitDecided)
+                .findFirst()
+                .orElseThrow()
+                .getCommitDecided();
+    }
+
+    private int findHitIndex() {
+        return IntStream.range(0, BRANCH_COUNT)
+                .filter(index -> !computedIndexes.contains(index))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private long getSavedPartId(int branchIndex) {
+        return lookup.getBranches(branchIndex)
+                .getEntry()
+                .getStagesList()
+                .getLast()
+                .getCompletion()
+                .getObjectIds(0);
+    }
+
+    @Test
+    void computesOnlyTheMissesAndOneSpotCheck() {
+        lookup.getBranchesBuilder(3).setMissReason("changed");
+        submitJob();
+        runUntil(this::isCohortLeased);
+        assertThat(cluster.leases.element().task().getStageInputsList())
+                .extracting(input -> findBranchIndex(input.getStageIndex()))
+                .isEqualTo(IntStream.range(0, BRANCH_COUNT).boxed().toList());
+        runUntil(cluster::isCommitDecided);
+
+        assertThat(computedIndexes).hasSize(2).contains(3);
+        assertThat(listSaves()).extracting(SaveEntry::branchIndex).containsExactly(3);
+        assertThat(getCommit().getOutputs(0).getObjectIdsList()).hasSize(BRANCH_COUNT);
+        assertThat(getCommit().getOutputs(0).getObjectIds(findHitIndex()))
+                .isEqualTo(getSavedPartId(findHitIndex()));
+        JobReport report = cluster.createReport();
+        BranchCounts counts =
+                BranchCounts.newBuilder()
+                        .setCompletedCount(BRANCH_COUNT)
+                        .setCachedCount(BRANCH_COUNT - 2)
+                        .build();
+        assertThat(report.getBranchCounts()).isEqualTo(counts);
+        assertThat(report.getStages(1).getBranchCounts()).isEqualTo(counts);
+        assertThat(report.getStages(1).getTaskCount()).isEqualTo(2);
+    }
+
+    @Test
+    void takesTheOnlyHitWithoutASpotCheck() {
+        IntStream.range(1, BRANCH_COUNT)
+                .forEach(index -> lookup.getBranchesBuilder(index).setMissReason("changed"));
+        submitJob();
+        runUntil(cluster::isCommitDecided);
+        assertThat(computedIndexes).hasSize(BRANCH_COUNT - 1).doesNotContain(0);
+    }
+
+    @Test
+    void computesAllBranchesAfterASpotCheckWithOtherRecords() {
+        branchDigest = 2;
+        submitJob();
+        runUntil(cluster::isCommitDecided);
+
+        assertThat(computedIndexes).hasSize(BRANCH_COUNT);
+        assertThat(listSaves()).hasSize(BRANCH_COUNT);
+        assertThat(cluster.createReport().getCacheMissesList())
+                .filteredOn(miss -> miss.getReason().contains("stage 2 (call)"))
+                .extracting(CacheMiss::getBranchCount)
+                .containsExactly(BRANCH_COUNT - 1);
+    }
+
+    @Test
+    void computesAllBranchesAfterAFailedSpotCheck() {
+        submitJob();
+        runUntil(() -> cluster.leases.stream().anyMatch(lease -> lease.task().hasBranch()));
+        failDefectiveTask(cluster.leases.element());
+        runUntil(cluster::isCommitDecided);
+        assertThat(computedIndexes).hasSize(BRANCH_COUNT - 1);
+        assertThat(getCommit().getFailedBranchesList()).hasSize(1);
+    }
+
+    private void failDefectiveTask(Lease lease) {
+        cluster.failTask(
+                lease,
+                TaskFailed.newBuilder()
+                        .setKind(FailureKind.FAILURE_KIND_FATAL)
+                        .setFailure(
+                                Failure.newBuilder().setMessage("defect").setIsTaskDefect(true)));
+    }
+
+    @Test
+    void computesAHitWhosePartitionIsDamagedAfterTheCohortHasStarted() {
+        submitJob();
+        runUntil(this::isCohortLeased);
+        int damagedIndex = findHitIndex();
+        isDamaged = index -> index == damagedIndex;
+        replaceWorker(1, 2);
+        runUntil(cluster::isCommitDecided);
+
+        assertThat(computedIndexes).hasSize(2).contains(damagedIndex);
+        assertThat(cluster.createReport().getBranchCounts().getCachedCount())
+                .isEqualTo(BRANCH_COUNT - 2);
+        assertThat(getCommit().getOutputs(0).getObjectIdsList()).hasSize(BRANCH_COUNT);
+        assertThat(listSaves()).extracting(SaveEntry::branchIndex).containsExactly(damagedIndex);
+    }
+
+    @Test
+    void computesAHitWhoseOutputFileIsDamaged() {
+        cluster.decidesCommits = false;
+        submitJob();
+        runUntil(() -> cluster.createReport().getStages(COHORT_INDEX).getFinishedTaskCount() == 1);
+        int damagedIndex = findHitIndex();
+        cluster.decidesCommits = true;
+        cluster.rejectCommit("files", damagedIndex);
+        runUntil(cluster::isCommitDecided);
+
+        assertThat(computedIndexes).hasSize(2).contains(damagedIndex);
+        assertThat(getCommit().getOutputs(0).getObjectIdsList()).hasSize(BRANCH_COUNT);
+    }
+
+    @Test
+    void failsIfADamagedHitGivesOtherRecordsThanTheCohortHasRead() {
+        submitJob();
+        runUntil(this::isCohortLeased);
+        int damagedIndex = findHitIndex();
+        isDamaged = index -> index == damagedIndex;
+        replaceWorker(1, 2);
+        runUntil(
+                () ->
+                        cluster.leases.stream()
+                                .anyMatch(
+                                        lease ->
+                                                lease.task()
+                                                        .getBranch()
+                                                        .getName()
+                                                        .equals("b" + damagedIndex)));
+        int firstStageIndex = COHORT_INDEX + 1 + 3 * damagedIndex;
+        for (int step = 0; step < 1000 && cluster.findFailure().isEmpty(); step++) {
+            cluster.leases.stream()
+                    .filter(lease -> lease.getStageIndex() == firstStageIndex + 1)
+                    .findAny()
+                    .ifPresentOrElse(lease -> cluster.finishTask(lease, 2), this::runStep);
+        }
+
+        assertThat(cluster.findFailure().orElseThrow().getMessage())
+                .contains("of branch b" + damagedIndex, "submit the job again");
+        assertThat(cluster.cacheCommands).filteredOn(DiscardEntry.class::isInstance).hasSize(1);
+    }
+
+    @Test
+    void excludesNoDamagedHit() {
+        submitJob();
+        runUntil(this::isCohortLeased);
+        int damagedIndex = findHitIndex();
+        isDamaged = index -> index == damagedIndex;
+        replaceWorker(1, 2);
+        while (cluster.findFailure().isEmpty() && !cluster.isCommitDecided()) {
+            cluster.leases.stream()
+                    .filter(lease -> lease.task().getBranch().getName().equals("b" + damagedIndex))
+                    .findAny()
+                    .ifPresentOrElse(this::failDefectiveTask, this::runStep);
+        }
+        assertThat(cluster.findFailure().orElseThrow().getMessage()).isEqualTo("defect");
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void commitsEachBranchOnceUnderDamageAndLossesOfWorkersAndLeaders(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Set<Integer> damagedIndexes = new HashSet<>();
+        isDamaged = damagedIndexes::contains;
+        workerIds.add(2L);
+        submitJob();
+        for (int step = 0; step < 150 && !cluster.isCommitDecided(); step++) {
+            switch (random.nextInt(30)) {
+                case 0 -> {
+                    cluster.transfersByWorkerId.clear();
+                    restoredStageIndexes.clear();
+                    cluster.replaceLeader();
+                    workerIds.forEach(workerId -> cluster.addWorker(workerId, 2));
+                }
+                case 1, 2 ->
+                        replaceWorker(
+                                new ArrayList<>(workerIds).get(random.nextInt(2)), 10L + step);
+                case 3, 4, 5 -> damagedIndexes.add(random.nextInt(BRANCH_COUNT));
+                default -> runStep();
+            }
+        }
+        isDamaged = _ -> true;
+        List.copyOf(workerIds).forEach(workerId -> replaceWorker(workerId, 1000 + workerId));
+        runUntil(cluster::isCommitDecided);
+
+        assertThat(getCommit().getOutputs(0).getObjectIdsList()).hasSize(BRANCH_COUNT);
+        JobReport report = cluster.createReport();
+        assertThat(report.getBranchCounts().getCompletedCount()).isEqualTo(BRANCH_COUNT);
+        assertThat(report.getStages(2).getBranchCounts()).isEqualTo(report.getBranchCounts());
+    }
+
+    static IntStream generateSeeds() {
+        return IntStream.range(0, 100);
+    }
+}
