@@ -63,10 +63,14 @@ public final class Bytes {
 
     /** Writes a varint, overwriting 8 bytes, and returns the offset after the varint. */
     public static int putVarint(byte[] bytes, int offset, int value) {
-        // (bitCount - 1) / 7, by multiplication.
-        int additionalBytes = ((31 - Integer.numberOfLeadingZeros(value | 1)) * 37) >>> 8;
+        int additionalBytes = computeVarintSize(value) - 1;
         putLong(bytes, offset, (Integer.toUnsignedLong(value) << 1 | 1) << additionalBytes);
         return offset + additionalBytes + 1;
+    }
+
+    public static int computeVarintSize(int value) {
+        // (bitCount - 1) / 7, by multiplication.
+        return 1 + (((31 - Integer.numberOfLeadingZeros(value | 1)) * 37) >>> 8);
     }
 
     /** Returns the size of the varint in the low bytes of {@code word}. */

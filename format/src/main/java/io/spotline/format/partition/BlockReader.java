@@ -33,7 +33,7 @@ public final class BlockReader {
         return Bytes.getInt(header, BlockFormat.RAW_LENGTH_OFFSET);
     }
 
-    /** Writes the block's {@link #getRawLength} bytes to {@code target} and advances. */
+    /** Writes the block's {@link #getRawLength} bytes to a padded {@code target} and advances. */
     public void readBlock(byte[] target, int targetOffset) throws CorruptPartitionException {
         BlockEncoding encoding = ENCODINGS[header[BlockFormat.ENCODING_OFFSET]];
         if (encoding == BlockEncoding.NONE) {
@@ -42,9 +42,19 @@ public final class BlockReader {
         }
         int rawLength = getRawLength();
         int storedLength = getStoredLength();
-        byte[] stored = new byte[storedLength + BlockEncoding.SOURCE_PADDING_BYTES];
+        BlockDecoder decoder = BlockDecoder.getDecoder();
+        byte[] stored = decoder.getSourceBuffer(storedLength);
         readStoredPayload(stored, 0);
-        int length = encoding.decode(stored, storedLength, target, targetOffset, rawLength);
+        int length;
+        try {
+            length =
+                    decoder.decodePayload(
+                            encoding, stored, storedLength, target, targetOffset, rawLength);
+        } catch (RuntimeException exception) {
+            throw new CorruptPartitionException(
+                    "A block with encoding=%s is malformed: %s".formatted(encoding, exception),
+                    exception);
+        }
         if (length != rawLength) {
             throw new CorruptPartitionException(
                     "A block decompresses to %d bytes instead of rawLength=%d"

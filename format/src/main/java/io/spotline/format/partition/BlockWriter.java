@@ -1,19 +1,22 @@
 package io.spotline.format.partition;
 
 import io.spotline.format.codec.Bytes;
+import io.spotline.format.column.Schema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Packs records into blocks and writes them to a channel, which the caller owns. */
 public final class BlockWriter {
     private static final int FLUSH_BYTES = 256 << 10;
 
     private final WritableByteChannel channel;
-    private final BlockEncoder encoder;
+    private final Compression compression;
     private final int targetBlockBytes;
+    private BlockEncoder encoder;
     private byte[] buffer = new byte[16 << 10];
     private long flushedBytes;
     private int blockOffset;
@@ -23,8 +26,14 @@ public final class BlockWriter {
     /** A block exceeds {@code targetBlockBytes} only if a single append does. */
     public BlockWriter(WritableByteChannel channel, Compression compression, int targetBlockBytes) {
         this.channel = channel;
-        this.encoder = new BlockEncoder(compression);
+        this.compression = compression;
+        this.encoder = new BlockEncoder(compression, null);
         this.targetBlockBytes = targetBlockBytes;
+    }
+
+    /** Describes the records of the open block and of all later ones. */
+    void setSchema(@Nullable Schema schema) {
+        encoder = new BlockEncoder(compression, schema);
     }
 
     /** Appends whole records to the open block, or to a new one if they do not belong in it. */
@@ -35,8 +44,9 @@ public final class BlockWriter {
             this.bucketIndex = bucketIndex;
         }
         int position = blockOffset + BlockFormat.HEADER_BYTES + payloadLength;
-        if (position + length > buffer.length) {
-            buffer = Arrays.copyOf(buffer, Math.max(position + length, FLUSH_BYTES * 3 / 2));
+        int capacity = position + length + Bytes.PADDING_BYTES;
+        if (capacity > buffer.length) {
+            buffer = Arrays.copyOf(buffer, Math.max(capacity, FLUSH_BYTES * 3 / 2));
         }
         System.arraycopy(source, offset, buffer, position, length);
         payloadLength += length;

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.format.column.Schema;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PositionRange;
 import java.io.Closeable;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a partition file, bucket by bucket. */
 public final class PartitionWriter implements Closeable {
@@ -55,6 +57,9 @@ public final class PartitionWriter implements Closeable {
                                         bucketIndex, currentBucketIndex, bucketOffsets.length - 2));
             }
             endBucketsBefore(bucketIndex);
+            if (bucketIndex == rawBytesByBucket.length - 1) {
+                blockWriter.setSchema(null);
+            }
         }
         blockWriter.appendRecords(bucketIndex, source, offset, length);
         digest.putBytes(source, offset, length);
@@ -64,6 +69,11 @@ public final class PartitionWriter implements Closeable {
     /** Makes the digest depend on the positions of a run. Call before the first record. */
     public void digestRange(PositionRange range) {
         digest.putLong(range.getFirst()).putLong(range.getEnd());
+    }
+
+    /** Describes the records outside the summary, for compression. Call before the first one. */
+    public void setSchema(@Nullable Schema schema) {
+        blockWriter.setSchema(schema);
     }
 
     /** Selects the bucket sizes that {@link #finishFile} returns. */

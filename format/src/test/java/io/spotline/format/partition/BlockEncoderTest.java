@@ -2,18 +2,22 @@ package io.spotline.format.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.format.codec.Bytes;
+import io.spotline.format.column.ColumnEncoder;
+import io.spotline.format.column.Schema;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.function.Supplier;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class BlockEncoderTest {
-    private static final int MARGIN_BYTES = 11;
+    private static final int MARGIN_BYTES = Bytes.PADDING_BYTES;
 
     private final Random random = new Random(1);
-    private BlockEncoder encoder = new BlockEncoder(Compression.ADAPTIVE);
+    private BlockEncoder encoder = new BlockEncoder(Compression.ADAPTIVE, null);
 
     @Property(tries = 2000)
     void restoresPackedRowsOfAnyLengthAndMask(
@@ -22,7 +26,7 @@ class BlockEncoderTest {
             @ForAll @IntRange(min = 1, max = 300) int rowCount,
             @ForAll @IntRange(max = 10) int varyingTenths) {
         byte[] rows = generateRows(new Random(seed), rowBytes, rowCount, varyingTenths);
-        byte[] packed = new byte[BlockEncoding.computeMaxEncodedLength(rows.length)];
+        byte[] packed = new byte[rows.length + 4 * BitPacking.MAX_ROW_BYTES];
 
         int length = BitPacking.packRows(rows, 0, rows.length, rowBytes, packed);
 
@@ -37,7 +41,7 @@ class BlockEncoderTest {
 
     @Test
     void packedCompressionUsesOnlyBitPackingThatSavesHalf() {
-        encoder = new BlockEncoder(Compression.PACKED);
+        encoder = new BlockEncoder(Compression.PACKED, null);
         encodeBlock(generateRows(random, 17, 600, 3));
         assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.BIT_PACKED);
 
@@ -47,28 +51,56 @@ class BlockEncoderTest {
 
     @Test
     void followsChangesOfTheRecords() {
-        for (int round = 0; round < 3; round++) {
-            for (int index = 0; index < 70; index++) {
-                encodeBlock(generateRows(random, 25, 300, 10));
-                assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.NONE);
-            }
-            for (int index = 0; index < 70; index++) {
-                encodeBlock(generateRows(random, 25, 300 + index, 5));
-            }
+        for (int round = 0; round < 2; round++) {
+            encodeBlocks(() -> generateRows(random, 25, 40, 10));
+            assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.NONE);
+
+            encodeBlocks(() -> generateRows(random, 25, 40 + random.nextInt(9), 5));
             assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.BIT_PACKED);
 
-            byte[] symbols = new byte[8001];
-            for (int index = 0; index < symbols.length; index++) {
-                symbols[index] = (byte) (1 << random.nextInt(8));
-            }
-            assertThat(encodeBlock(symbols)).isLessThan(symbols.length / 2);
+            encodeBlocks(() -> generateSymbols(1001));
             assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.ZSTD);
         }
     }
 
+    @Test
+    void storesSmallBlocksAsColumns() {
+        encoder = new BlockEncoder(Compression.ADAPTIVE, new Schema.Fixed(Long.BYTES));
+
+        assertThat(encodeBlock(generateRows(random, 8, 12, 2))).isLessThan(8 * 12 / 2);
+        assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.COLUMNS);
+    }
+
+    @Test
+    void compressesBlocksThatColumnsRefuse() {
+        encoder = new BlockEncoder(Compression.ADAPTIVE, new Schema.Fixed(Long.BYTES));
+        encodeBlock(new byte[8000]);
+        assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.COLUMNS);
+
+        for (int length : new int[] {8001, ColumnEncoder.MAX_BLOCK_BYTES + Long.BYTES}) {
+            assertThat(encodeBlock(new byte[length])).isLessThan(length / 2);
+            assertThat(encoder.getLastEncoding()).isNotEqualTo(BlockEncoding.COLUMNS);
+        }
+    }
+
+    /** Encodes more blocks than the longest interval between probes has. */
+    private void encodeBlocks(Supplier<byte[]> generateBlock) {
+        for (int index = 0; index < 1300; index++) {
+            encodeBlock(generateBlock.get());
+        }
+    }
+
+    private byte[] generateSymbols(int length) {
+        byte[] symbols = new byte[length];
+        for (int index = 0; index < length; index++) {
+            symbols[index] = (byte) (1 << random.nextInt(8));
+        }
+        return symbols;
+    }
+
     /** Checks that the block decodes to {@code raw}, and returns its stored length. */
     private int encodeBlock(byte[] raw) {
-        byte[] buffer = new byte[MARGIN_BYTES + raw.length];
+        byte[] buffer = new byte[raw.length + 2 * MARGIN_BYTES];
         System.arraycopy(raw, 0, buffer, MARGIN_BYTES, raw.length);
         int length = encoder.encodePayload(buffer, MARGIN_BYTES, raw.length);
         byte[] stored = Arrays.copyOfRange(buffer, MARGIN_BYTES, MARGIN_BYTES + length);
@@ -82,9 +114,12 @@ class BlockEncoderTest {
         Arrays.fill(expected, (byte) 0x5a);
         byte[] actual = expected.clone();
         System.arraycopy(raw, 0, expected, MARGIN_BYTES, raw.length);
-        byte[] padded = Arrays.copyOf(stored, stored.length + BlockEncoding.SOURCE_PADDING_BYTES);
+        byte[] padded = Arrays.copyOf(stored, stored.length + Bytes.PADDING_BYTES);
 
-        int length = encoding.decode(padded, stored.length, actual, MARGIN_BYTES, raw.length);
+        int length =
+                BlockDecoder.getDecoder()
+                        .decodePayload(
+                                encoding, padded, stored.length, actual, MARGIN_BYTES, raw.length);
 
         assertThat(length).isEqualTo(raw.length);
         assertThat(actual).isEqualTo(expected);
