@@ -6,6 +6,7 @@ import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.HeapSizes;
+import io.spotline.format.column.Schema;
 import io.spotline.format.partition.PartitionWriter;
 import io.spotline.plan.Positions;
 import io.spotline.protocol.message.PartitionInfo;
@@ -18,6 +19,7 @@ public final class PieceOutput<T> extends Operator<T> {
     private final TaskContext task;
     private final RangeEnvironment environment;
     private final Codec<T> codec;
+    private final Schema schema;
     private final CopyBudget budget;
     private final HeapSizes.Estimator estimator;
     private final ByteWriter buffer = ByteWriter.createExactWriter();
@@ -30,20 +32,24 @@ public final class PieceOutput<T> extends Operator<T> {
         this.task = task;
         this.environment = environment;
         codec = new PieceCodec<>(type);
+        schema = Schema.describeCodec(type);
         budget = CopyBudget.createBudget(task);
         estimator = HeapSizes.getEstimator(type);
         firstPosition = task.getTask().getRange().getFirst();
-        file = openFile(task);
+        file = openFile();
         task.registerResource(() -> file.close());
         environment.getGate().setBoundaryListener(this::startNextPiece);
     }
 
-    private static PartitionWriter openFile(TaskContext task) {
+    private PartitionWriter openFile() {
         try {
-            return new PartitionWriter(
-                    task.getEnvironment().getOutputFile(),
-                    1,
-                    task.getEnvironment().getCompression());
+            PartitionWriter writer =
+                    new PartitionWriter(
+                            task.getEnvironment().getOutputFile(),
+                            1,
+                            task.getEnvironment().getCompression());
+            writer.setSchema(schema);
+            return writer;
         } catch (IOException exception) {
             throw task.recordIoFailure(exception);
         }
@@ -79,7 +85,7 @@ public final class PieceOutput<T> extends Operator<T> {
     private void startNextPiece(long position) {
         try {
             task.storePiece(environment, finishPiece(position));
-            file = openFile(task);
+            file = openFile();
         } catch (IOException exception) {
             throw task.recordIoFailure(exception);
         }

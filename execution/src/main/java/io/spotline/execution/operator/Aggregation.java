@@ -8,6 +8,7 @@ import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.Codecs;
 import io.spotline.format.codec.Copiers;
+import io.spotline.format.column.Schema;
 import java.util.Comparator;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
@@ -26,6 +27,8 @@ public final class Aggregation<K, T, P, R> {
     final Class<P> partialType;
     final Supplier<UnaryOperator<P>> getPartialCopier;
     final Supplier<Codec<P>> getPartialCodec;
+    // Null if the partial codec has no schema.
+    private final Supplier<@Nullable Schema> getPartialSchema;
     // Null if the records are the partial values.
     private final @Nullable Function<? super T, ? extends P> createPartial;
     final Fold<P, ?> fold;
@@ -39,6 +42,7 @@ public final class Aggregation<K, T, P, R> {
             Class<P> partialType,
             Supplier<UnaryOperator<P>> getPartialCopier,
             Supplier<Codec<P>> getPartialCodec,
+            Supplier<@Nullable Schema> getPartialSchema,
             @Nullable Function<? super T, ? extends P> createPartial,
             Fold<P, ?> fold,
             @Nullable BiFunction<? super K, ? super P, ? extends R> createResult) {
@@ -46,6 +50,7 @@ public final class Aggregation<K, T, P, R> {
         this.partialType = partialType;
         this.getPartialCopier = getPartialCopier;
         this.getPartialCodec = getPartialCodec;
+        this.getPartialSchema = getPartialSchema;
         this.createPartial = createPartial;
         this.fold = fold;
         this.createResult = createResult;
@@ -62,6 +67,7 @@ public final class Aggregation<K, T, P, R> {
                 accumulatorType,
                 () -> Copiers.getCopier(accumulatorType),
                 () -> Codecs.getCodec(accumulatorType),
+                () -> Schema.describeCodec(accumulatorType),
                 createAccumulator,
                 createCopyingMerge(accumulatorType, merge),
                 createResult);
@@ -92,6 +98,7 @@ public final class Aggregation<K, T, P, R> {
                 Long.class,
                 () -> Copiers.getCopier(Long.class),
                 () -> codec,
+                () -> Schema.VARINT,
                 _ -> 1L,
                 new Fold.Merge<>(Long::sum),
                 createResult);
@@ -105,6 +112,7 @@ public final class Aggregation<K, T, P, R> {
                 Boolean.class,
                 () -> Copiers.getCopier(Boolean.class),
                 () -> codec,
+                () -> Schema.EMPTY,
                 _ -> true,
                 new Fold.Merge<>((first, _) -> first),
                 (record, _) -> record);
@@ -124,6 +132,7 @@ public final class Aggregation<K, T, P, R> {
                         Object.class,
                         () -> retainRecord,
                         () -> codec,
+                        () -> null,
                         null,
                         new Fold.Merge<>(merge),
                         null);
@@ -152,9 +161,16 @@ public final class Aggregation<K, T, P, R> {
                 key.recordType(),
                 () -> Copiers.getCopier(key.recordType()),
                 () -> Codecs.getCodec(key.recordType()),
+                () -> Schema.describeCodec(key.recordType()),
                 null,
                 fold,
                 null);
+    }
+
+    /** Describes the entries that the combiner shuffles, if it can. */
+    @Nullable Schema describeEntries() {
+        Schema partial = getPartialSchema.get();
+        return partial == null ? null : key.withValueOrder(null).describeEntries(partial);
     }
 
     /** Returns the map side, which shuffles partial values; merge failures get {@code name}. */

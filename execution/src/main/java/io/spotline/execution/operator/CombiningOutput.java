@@ -94,7 +94,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
             @Nullable Function<? super T, ? extends P> createPartial,
             BiFunction<A, P, A> addValue,
             Codec<P> partialCodec) {
-        super(context);
+        super(context, aggregation.describeEntries());
         this.aggregationName = aggregationName;
         this.aggregation = aggregation;
         this.fold = fold;

@@ -3,6 +3,7 @@ package io.spotline.execution.operator;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.task.ClassSpecializer;
 import io.spotline.format.codec.Codec;
+import io.spotline.format.column.Schema;
 
 /**
  * The shuffle of the left records that pass a {@link JoinFilter}. Every record is probed, so the
@@ -29,10 +30,11 @@ final class FilteredOutput<K, T> extends BucketOutput<T> {
 
     FilteredOutput(
             OperatorContext context,
+            Schema schema,
             KeyEncoder<K, T> keyEncoder,
             Codec<T> codec,
             JoinFilter filter) {
-        super(context);
+        super(context, schema);
         this.filter = filter;
         this.keyEncoder = keyEncoder;
         this.codec = codec;

@@ -3,14 +3,16 @@ package io.spotline.execution.operator;
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.task.ClassSpecializer;
 import io.spotline.format.codec.Codec;
+import io.spotline.format.column.Schema;
 
 /** Passes every record to the bucket of its key's hash. A {@link ClassSpecializer} template. */
 final class HashOutput<T> extends BucketOutput<T> {
     private final KeyEncoder<?, T> keyEncoder;
     private final Codec<T> codec;
 
-    HashOutput(OperatorContext context, KeyEncoder<?, T> keyEncoder, Codec<T> codec) {
-        super(context);
+    HashOutput(
+            OperatorContext context, Schema schema, KeyEncoder<?, T> keyEncoder, Codec<T> codec) {
+        super(context, schema);
         this.keyEncoder = keyEncoder;
         this.codec = codec;
     }

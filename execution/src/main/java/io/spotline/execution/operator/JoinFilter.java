@@ -77,6 +77,7 @@ public final class JoinFilter {
                     : context.specializeTemplate(
                             FilteredOutput.class,
                             context,
+                            key.withValueOrder(null).describeEntries(),
                             KeyEncoder.createEncoder(context, key),
                             Codecs.getCodec(key.recordType()),
                             filter);

@@ -1,6 +1,8 @@
 package io.spotline.execution.operator;
 
 import io.spotline.execution.shuffle.EntryLayout;
+import io.spotline.format.column.Schema;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,29 @@ public record KeyDefinition<K, T>(
 
     public EntryLayout getLayout() {
         return new EntryLayout(getLongKey != null, isHashed, valueOrder != null);
+    }
+
+    /** Describes the entries whose values are the records. */
+    Schema describeEntries() {
+        return describeEntries(Schema.describeCodec(recordType));
+    }
+
+    /** Describes entries in the format of {@link EntryLayout}, with keys below 255 bytes. */
+    Schema describeEntries(Schema value) {
+        Schema.Fixed keyLength = new Schema.Fixed(Byte.BYTES);
+        Schema key;
+        if (getLongKey != null) {
+            key = new Schema.Fixed(Long.BYTES);
+        } else if (isHashed) {
+            key = new Schema.Struct(List.of(keyLength, Schema.describeCodec(keyType)));
+        } else {
+            key = Schema.describeOrder(keyLength, keyType);
+        }
+        if (valueOrder == null) {
+            return new Schema.Entry(key, value);
+        }
+        Schema order = Schema.describeOrder(new Schema.Fixed(Integer.BYTES), valueOrder.type());
+        return new Schema.Entry(key, new Schema.Struct(List.of(order, value)));
     }
 
     static <K> K requireKey(K key) {

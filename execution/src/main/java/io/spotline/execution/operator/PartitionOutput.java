@@ -4,6 +4,7 @@ import io.spotline.execution.task.ClassSpecializer;
 import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.Codecs;
+import io.spotline.format.column.Schema;
 import io.spotline.format.partition.PartitionWriter;
 import java.io.IOException;
 import java.util.List;
@@ -24,7 +25,10 @@ public final class PartitionOutput<T> extends Operator<T> {
     private long recordCount;
 
     PartitionOutput(
-            OperatorContext context, Codec<T> codec, List<Summaries.Definition<T>> summaries) {
+            OperatorContext context,
+            Schema schema,
+            Codec<T> codec,
+            List<Summaries.Definition<T>> summaries) {
         this.context = context;
         this.codec = codec;
         this.collectors =
@@ -33,6 +37,7 @@ public final class PartitionOutput<T> extends Operator<T> {
                         .toList();
         try {
             this.file = context.task().openPartitionWriter();
+            file.setSchema(schema);
         } catch (IOException exception) {
             throw context.task().recordIoFailure(exception);
         }
@@ -41,7 +46,11 @@ public final class PartitionOutput<T> extends Operator<T> {
     public static <T> Operator<T> createOutput(
             OperatorContext context, Class<T> type, List<Summaries.Definition<T>> summaries) {
         return context.specializeTemplate(
-                PartitionOutput.class, context, Codecs.getCodec(type), summaries);
+                PartitionOutput.class,
+                context,
+                Schema.describeCodec(type),
+                Codecs.getCodec(type),
+                summaries);
     }
 
     @Override

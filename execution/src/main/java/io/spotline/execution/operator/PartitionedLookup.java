@@ -9,6 +9,7 @@ import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.Codecs;
 import io.spotline.format.codec.Encoder;
+import io.spotline.format.column.Schema;
 import io.spotline.plan.StageLayouts;
 import io.spotline.protocol.message.TaskSpec;
 import java.util.Arrays;
@@ -41,7 +42,7 @@ public record PartitionedLookup<T, K, V>(
      */
     public OutputFactory<T> createRequestOutput() {
         return context ->
-                new BucketOutput<>(context) {
+                new BucketOutput<>(context, getRequestKey().describeEntries(Schema.VARINT)) {
                     private final KeyEncoder<K, V> keyEncoder =
                             KeyEncoder.createEncoder(getRequestKey());
                     private final Codec<Integer> indexCodec = Codecs.getCodec(Integer.class);
@@ -140,7 +141,7 @@ public record PartitionedLookup<T, K, V>(
         return context -> {
             int bucketCount = context.task().getTask().getLayout().getBucketCount();
             int taskCount = countRequestTasks(context);
-            return new BucketOutput<>(context) {
+            return new BucketOutput<>(context, null) {
                 @Override
                 public void emit(Response response) {
                     buckets.appendRecord(

@@ -4,6 +4,7 @@ import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.RangeBoundaries;
 import io.spotline.execution.task.ClassSpecializer;
 import io.spotline.format.codec.Codec;
+import io.spotline.format.column.Schema;
 
 /**
  * Passes every record to the bucket of its sort key's range. A {@link ClassSpecializer} template.
@@ -15,10 +16,11 @@ final class RangeOutput<T> extends BucketOutput<T> {
 
     RangeOutput(
             OperatorContext context,
+            Schema schema,
             KeyEncoder<?, T> keyEncoder,
             Codec<T> codec,
             RangeBoundaries boundaries) {
-        super(context);
+        super(context, schema);
         this.keyEncoder = keyEncoder;
         this.codec = codec;
         this.boundaries = boundaries;

@@ -4,6 +4,7 @@ import io.spotline.execution.shuffle.RangeBoundaries;
 import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.Codecs;
+import io.spotline.format.column.Schema;
 import io.spotline.protocol.message.StageLayout;
 import java.util.SplittableRandom;
 
@@ -19,6 +20,7 @@ public final class ShuffleOutputs {
                 context.specializeTemplate(
                         HashOutput.class,
                         context,
+                        key.describeEntries(),
                         KeyEncoder.createEncoder(context, key),
                         Codecs.getCodec(key.recordType()));
     }
@@ -36,6 +38,7 @@ public final class ShuffleOutputs {
             return context.specializeTemplate(
                     RangeOutput.class,
                     context,
+                    key.describeEntries(),
                     KeyEncoder.createEncoder(context, key),
                     Codecs.getCodec(key.recordType()),
                     boundaries);
@@ -47,7 +50,7 @@ public final class ShuffleOutputs {
         return context -> {
             Codec<T> codec = Codecs.getCodec(type);
             ByteWriter writer = new ByteWriter();
-            return new BucketOutput<>(context) {
+            return new BucketOutput<>(context, Schema.describeCodec(type)) {
                 private long hash =
                         new SplittableRandom(context.task().getPartitionIndex()).nextLong();
 

@@ -28,9 +28,10 @@ public final class SortedShuffle {
         };
     }
 
-    public static OutputFactory<byte[]> createOutput(EntryLayout layout) {
+    public static OutputFactory<byte[]> createOutput(KeyDefinition<?, ?> key) {
+        EntryLayout layout = key.getLayout();
         return context ->
-                new BucketOutput<>(context) {
+                new BucketOutput<>(context, key.describeEntries()) {
                     @Override
                     public void emit(byte[] entry) {
                         buckets.appendRecord(

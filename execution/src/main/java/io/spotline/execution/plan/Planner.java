@@ -327,7 +327,7 @@ final class Planner {
         EntryLayout layout = getShuffleKey(shuffle).getLayout();
         StageBuilder stage = new StageBuilder(sort, SortedShuffle.createReader(layout));
         stage.addInput(getPlan(shuffle).stageIndex, INPUT_KIND_SHUFFLE);
-        return addShuffleStage(stage, sort, SortedShuffle.createOutput(layout));
+        return addShuffleStage(stage, sort, SortedShuffle.createOutput(getShuffleKey(shuffle)));
     }
 
     private static boolean usesOnlyKeys(Node consumer, Node shuffle) {
