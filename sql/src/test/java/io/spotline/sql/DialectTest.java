@@ -37,7 +37,7 @@ class DialectTest {
     }
 
     static Stream<String> listQueries() throws Exception {
-        return BenchmarkTables.loadResource("/duckdb-queries.sql")
+        return BenchmarkSuite.loadResource("/duckdb-queries.sql")
                 .lines()
                 .filter(line -> !line.startsWith("--"));
     }
@@ -176,16 +176,30 @@ class DialectTest {
             strings = {
                 "WITH some_rows AS (%s) SELECT count(x.text) FROM some_rows x JOIN some_rows y USING (i)",
                 "SELECT count(text) FROM (%s) x WHERE (SELECT count(*) FROM t3 WHERE id < x.i) > 0",
-                "SELECT count(text) FROM (%s) x WHERE EXISTS (SELECT 1 FROM t3 WHERE id < x.i AND x.i < id + 1000000)"
+                "SELECT count(text) FROM (%s) x WHERE EXISTS (SELECT 1 FROM t3 WHERE id < x.i AND x.i < id + 1000000)",
+                "SELECT (SELECT count(text) FROM (%s) x WHERE (SELECT count(*) FROM t3 WHERE id < x.i) > 0) FROM (VALUES (0)) v(bound)",
+                "SELECT (WITH some_rows AS (%s) SELECT count(x.text) FROM some_rows x JOIN some_rows y USING (i)) FROM (VALUES (0)) v(bound)"
             })
     void computesAnOrderSensitivePlanOnce(String template) throws Exception {
         String rows =
                 "SELECT x.i, text FROM generate_series(1, 30000) x(i) JOIN (SELECT j, repeat('x', 200) || j AS text FROM generate_series(1, 30000) g(j)) y ON i = j LIMIT 50";
+        if (template.contains("bound")) {
+            rows = rows.replace(" LIMIT", " WHERE i > bound LIMIT");
+        }
         CompiledScript script = checker.compileScript(template.formatted(rows), Map.of());
-
-        assertThat(script.explainPlans()).contains("compute once");
         assertThat(checker.queryLines(script, QueryChecker.DEFAULT_OPTIONS))
                 .containsExactly("[50]");
+        assertThat(script.explainPlans()).contains("compute once");
+    }
+
+    /** Two evaluations could keep different rows, one for the match and one for the null. */
+    @Test
+    void evaluatesACorrelatedLimitOnceForIn() throws Exception {
+        String query =
+                "SELECT id, a IN (SELECT b FROM t2 WHERE t2.c <= t1.c ORDER BY t2.id LIMIT 2) FROM t1";
+        checker.assertSameRows(query);
+        assertThat(checker.compileScript(query, Map.of()).explainPlans())
+                .containsOnlyOnce("window by");
     }
 
     @Test

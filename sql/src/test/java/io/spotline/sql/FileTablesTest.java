@@ -158,6 +158,7 @@ class FileTablesTest {
                 "r1 0 chr1 10 60 2M2D = 20 14 AC II RG:Z:x:y NM:i:2",
                 "r2 4 * 0 0 * * 0 0 * *");
         writeFile("a.gtf", "chr1 src exon 10 13 . + . gene_id~\"g1\";~level~2;");
+        writeFile("a.gff3", "##gff-version~3", "chr1 src gene 10 13 0.5 - 0 ID=g1;Note=a%3Bb");
         writeFile(
                 "a.vcf",
                 "##fileformat=VCFv4.2",
@@ -169,6 +170,7 @@ class FileTablesTest {
                         "bed('ROOT/a.bed')",
                         "bam('ROOT/a.sam')",
                         "gtf('ROOT/a.gtf')",
+                        "gff('ROOT/a.gff3')",
                         "vcf('ROOT/a.vcf')")) {
             assertThat(
                             checker.queryLines(
@@ -187,6 +189,10 @@ class FileTablesTest {
                         checker.queryLines(
                                 "SELECT gene_id, gene_name, get_attribute(attributes, 'level') FROM read_gtf('ROOT/a.gtf')"))
                 .containsExactly("[\"g1\",null,\"2\"]");
+        assertThat(
+                        checker.queryLines(
+                                "SELECT type, score, strand, phase, get_attribute(attributes, 'Note') FROM read_gff('ROOT/a.gff3')"))
+                .containsExactly("[\"gene\",0.5,\"-\",0,\"a;b\"]");
     }
 
     @Test

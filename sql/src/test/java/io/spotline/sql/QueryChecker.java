@@ -55,13 +55,12 @@ final class QueryChecker implements AutoCloseable {
     /** Writes the result of DuckDB's {@code query} to a file, and defines a view of it. */
     void createTable(String name, String query) throws SQLException {
         runDuckDb("COPY (%s) TO 'ROOT/%s.parquet' (ROW_GROUP_SIZE 20000)".formatted(query, name));
-        addView(name);
+        addView(name, name + ".parquet");
     }
 
-    void addView(String name) throws SQLException {
+    void addView(String name, String glob) throws SQLException {
         String view =
-                "CREATE VIEW %s AS SELECT * FROM read_parquet('ROOT/%s.parquet');"
-                        .formatted(name, name);
+                "CREATE VIEW %s AS SELECT * FROM read_parquet('ROOT/%s');".formatted(name, glob);
         runDuckDb(view);
         views.append(view);
     }

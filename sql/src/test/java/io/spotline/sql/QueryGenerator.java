@@ -5,8 +5,20 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 
-/** Generates queries on {@link SmallTables} whose rows are defined, and that cannot fail. */
+/**
+ * Generates queries on {@link SmallTables} whose rows are defined. Only an overflow in a result
+ * column can fail them, because the engines evaluate other expressions for different rows.
+ */
 final class QueryGenerator {
+    private static final List<String> LARGE_INTEGERS =
+            List.of(
+                    "46341",
+                    "2147483643",
+                    "(-2147483647 - 1)",
+                    "2305843009",
+                    "9223372036854775803",
+                    "(-9223372036854775807 - 1)");
+
     private final Random random;
     private int aliasCount;
 
@@ -58,6 +70,50 @@ final class QueryGenerator {
                                         from,
                                         chooseItem(List.of("UNION", "EXCEPT", "INTERSECT")),
                                         chooseItem(List.of("", "ALL"))));
+    }
+
+    /** About half of these overflow. Sums never do, however large their values are. */
+    String generateQueryNearOverflow() {
+        List<String> tables = new ArrayList<>();
+        String from = generateFrom(tables, 1) + " WHERE " + generateCondition(tables, 2);
+        String value = generateLargeInteger(tables, 2);
+        return chooseText(
+                () -> "SELECT %s FROM %s".formatted(value, from),
+                () -> "SELECT sum(%s), max(%1$s) FROM %s".formatted(value, from),
+                () ->
+                        "SELECT %s.c, sum(%s), sum(%s::DECIMAL(19, 0) * %1$s.d) FROM %s GROUP BY 1"
+                                .formatted(
+                                        chooseItem(tables),
+                                        value,
+                                        generateLargeInteger(tables, 0),
+                                        from));
+    }
+
+    private String generateLargeInteger(List<String> tables, int depth) {
+        if (depth == 0) {
+            return chooseText(
+                    () -> chooseItem(tables) + chooseItem(List.of(".a", ".b", ".c")),
+                    () ->
+                            "coalesce(%s.a, %s)"
+                                    .formatted(chooseItem(tables), chooseItem(LARGE_INTEGERS)));
+        }
+        // An operand that can be null would decide whether the other one is evaluated.
+        String left = generateLargeInteger(tables, random.nextInt(depth));
+        return chooseText(
+                () ->
+                        "(%s %s coalesce(%s, 1))"
+                                .formatted(
+                                        left,
+                                        chooseItem(List.of("+", "-", "*")),
+                                        generateLargeInteger(tables, 0)),
+                () ->
+                        "(%s %s %s)"
+                                .formatted(
+                                        left,
+                                        chooseItem(List.of("+", "-", "*")),
+                                        chooseItem(LARGE_INTEGERS)),
+                () -> "%s(%s)".formatted(chooseItem(List.of("abs", "-")), left),
+                () -> left + "::INTEGER");
     }
 
     private String generateFrom(List<String> tables, int maxJoinCount) {

@@ -1,6 +1,11 @@
 package io.spotline.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,5 +37,21 @@ class RandomQueryTest {
     @MethodSource("listSeeds")
     void agreesWithDuckDb(long seed) throws Exception {
         checker.assertSameRows(new QueryGenerator(seed * 0x9e3779b97f4a7c15L).generateQuery());
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void overflowsExactlyIfDuckDbDoes(long seed) throws Exception {
+        String query = new QueryGenerator(seed * 0x9e3779b97f4a7c15L).generateQueryNearOverflow();
+        List<List<Object>> expected;
+        try {
+            expected = checker.queryDuckDb(query);
+        } catch (SQLException exception) {
+            assertThat(exception.getMessage()).containsPattern("(?i)overflow|out of range");
+            assertThatThrownBy(() -> checker.queryLines(query), query)
+                    .hasMessageContaining("out of range");
+            return;
+        }
+        QueryChecker.assertRows(checker.queryLines(query), expected, /* isOrdered= */ false, query);
     }
 }

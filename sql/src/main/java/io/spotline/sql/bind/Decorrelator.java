@@ -15,6 +15,7 @@ import io.spotline.sql.plan.WindowCall;
 import io.spotline.sql.runtime.Windows;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ final class Decorrelator {
     private final Plan left;
     private final Plan domainSource;
     private final Set<Column> correlated;
+    private final Map<Object, Result> resultsBySharedId = new HashMap<>();
     private boolean usesDomain;
 
     /** {@code base} has a superset of the rows of {@code left}, and perhaps fewer columns. */
@@ -168,9 +170,29 @@ final class Decorrelator {
             }
             case Plan.Join join -> pushIntoJoin(join);
             case Plan.Union union -> pushIntoUnion(union);
-            case Plan.Scan _, Plan.Range _, Plan.Shared _ ->
+            case Plan.Shared shared -> pushIntoShared(shared);
+            case Plan.Scan _, Plan.Range _, Plan.KeyFilter _ ->
                     throw new IllegalStateException("a source is correlated");
         };
+    }
+
+    /** The uses share one result, and each has its own copies, since they can meet in a join. */
+    private Result pushIntoShared(Plan.Shared shared) {
+        Result result = resultsBySharedId.get(shared.id());
+        if (result == null) {
+            Result input = pushDomain(shared.input());
+            List<Column> columns = Plan.concatLists(shared.columns(), input.listCopies());
+            result = new Result(new Plan.Shared(new Object(), input.plan, columns), input.copies);
+            resultsBySharedId.put(shared.id(), result);
+        }
+        Map<Column, Column> copies = createCopies();
+        List<Assignment> assignments = new ArrayList<>(Assignment.keepColumns(shared.columns()));
+        for (Column column : correlated) {
+            assignments.add(
+                    new Assignment(
+                            (Column) column.substitute(copies), column.substitute(result.copies)));
+        }
+        return new Result(new Plan.Project(result.plan, assignments), copies);
     }
 
     private Result pushBelow(Plan node) {

@@ -16,6 +16,7 @@ import io.spotline.sql.runtime.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlNode;
 
 /** Binds a subquery inside an expression, as pending columns of the enclosing block. */
@@ -58,6 +59,13 @@ record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
         Relation relation = bindQuery().share();
         Expression comparison =
                 ExpressionBinder.compareRows(operator, row, Field.listValues(relation.fields()));
+        if (distinguishesNull
+                && relation.plan() instanceof Plan.Shared
+                && !relation.plan().findFreeColumns().isEmpty()) {
+            // Each join would evaluate the subquery for its own domain.
+            return aggregateRows(
+                    relation.plan(), functions -> aggregateComparison(functions, comparison));
+        }
         Expression hasMatch =
                 outer.block().addExists(query, relation.plan().addFilter(List.of(comparison)));
         if (!distinguishesNull) {
@@ -87,6 +95,23 @@ record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
                                     operator, row, Field.listValues(again.fields())));
             mayMatch = outer.block().addExists(query, again.plan().addFilter(List.of(isUnknown)));
         }
+        return combineMatches(hasMatch, mayMatch);
+    }
+
+    private static Expression aggregateComparison(
+            AggregateFunctions functions, Expression comparison) {
+        UnaryOperator<Expression> holdsForAnyRow =
+                condition ->
+                        Operation.createCoalesce(
+                                functions.createCall("bool_or", List.of(condition), false),
+                                Literal.FALSE);
+        return combineMatches(
+                holdsForAnyRow.apply(comparison),
+                holdsForAnyRow.apply(Operation.createIsNull(comparison)));
+    }
+
+    /** Returns true for a match, and otherwise null if a comparison was null. */
+    private static Expression combineMatches(Expression hasMatch, Expression mayMatch) {
         return Operation.createOr(
                 List.of(
                         hasMatch,

@@ -14,7 +14,7 @@ public final class Sharing {
 
     /** Returns a plan that may be used several times. */
     public static Plan shareIfOrderSensitive(Plan plan) {
-        return isOrderSensitive(plan) && plan.findFreeColumns().isEmpty()
+        return isOrderSensitive(plan)
                 ? new Plan.Shared(new Object(), plan, plan.getColumns())
                 : plan;
     }
