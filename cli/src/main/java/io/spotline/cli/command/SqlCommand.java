@@ -6,8 +6,10 @@ import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.display.ResumeFormats;
 import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ConnectionOptions;
+import io.spotline.cli.option.OutputOptions;
 import io.spotline.cli.option.SubmissionOptions;
 import io.spotline.cli.option.WaitOptions;
+import io.spotline.cli.sql.ClusterQuery;
 import io.spotline.cli.sql.QueryJob;
 import io.spotline.cli.sql.ResultFormat;
 import io.spotline.protocol.JobStates;
@@ -19,7 +21,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -57,6 +58,16 @@ final class SqlCommand implements Callable<Integer> {
     @Option(names = "--explain", description = "Prints the plan, and runs nothing.")
     private boolean explains;
 
+    @Option(
+            names = "--idempotency-key",
+            paramLabel = "KEY",
+            description = "For COPY: submitting again with the same key returns the same job.")
+    private String idempotencyKey = "";
+
+    @Option(names = "--no-wait", description = "For COPY: prints the job's id and returns.")
+    private boolean returnsAtOnce;
+
+    @Mixin private OutputOptions reportOptions = new OutputOptions();
     @Mixin private SubmissionOptions submissionOptions = new SubmissionOptions();
     @Mixin private WaitOptions waitOptions = new WaitOptions();
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
@@ -84,10 +95,11 @@ final class SqlCommand implements Callable<Integer> {
                                 ? "COPY requires --output"
                                 : "--output requires COPY (SELECT ...) TO 'name'");
             }
+            checkSubmitOptions(job, isTemporary);
             TemporaryRun.ResultPrinter printer =
                     report -> {
                         if (!job.hasResult()) {
-                            System.out.print(JobFormats.formatSummary(report));
+                            reportOptions.printResult(report, JobFormats.formatSummary(report));
                         } else if (report.getState().equals(JobStates.COMPLETED)) {
                             job.printResult(report.getOutputUri(), format);
                         }
@@ -98,6 +110,16 @@ final class SqlCommand implements Callable<Integer> {
                             waitOptions,
                             printer)
                     : runOnCluster(job, store, printer);
+        }
+    }
+
+    private void checkSubmitOptions(QueryJob job, boolean isTemporary) {
+        if ((returnsAtOnce || !idempotencyKey.isEmpty()) && (job.hasResult() || isTemporary)) {
+            throw new IllegalArgumentException(
+                    "--no-wait and --idempotency-key require COPY and a running cluster");
+        } else if (reportOptions.isJson() && job.hasResult()) {
+            throw new IllegalArgumentException(
+                    "--json prints the report of COPY; for the rows of a SELECT, use --format json");
         }
     }
 
@@ -132,21 +154,34 @@ final class SqlCommand implements Callable<Integer> {
     private int runOnCluster(QueryJob job, ObjectStore store, TemporaryRun.ResultPrinter printer)
             throws IOException, InterruptedException {
         try (ApiClient client = connection.createClient()) {
-            // The workers can write there, whichever machine they are on.
-            String resultUri =
-                    client.getClusterStatus().getStoreUri().replaceFirst("/?$", "/query-results/")
-                            + UUID.randomUUID();
-            JobReport report = planJob(job, resultUri, store).submitJob(client);
-            System.err.print(ResumeFormats.formatReuse(report));
-            report = waitOptions.awaitJob(client, report.getJobId());
-            try {
-                printer.printResult(report);
-            } finally {
-                if (job.hasResult() && JobStates.isTerminal(report.getState())) {
-                    store.deletePrefix(resultUri);
+            if (job.hasResult()) {
+                try (ClusterQuery query = new ClusterQuery(client, store)) {
+                    JobReport report = query.submitJob(planJob(job, query.getResultUri(), store));
+                    return awaitJob(client, report, query::recordReport, printer);
                 }
             }
-            return WaitOptions.getExitCode(report).getNumber();
+            JobSubmission submission = planJob(job, "", store);
+            if (!idempotencyKey.isEmpty()) {
+                submission = submission.withIdempotencyKey(idempotencyKey);
+            }
+            JobReport report = submission.submitJob(client);
+            if (returnsAtOnce) {
+                reportOptions.printResult(report, report.getJobId() + "\n");
+                return ExitCode.SUCCESS.getNumber();
+            }
+            return awaitJob(client, report, _ -> {}, printer);
         }
+    }
+
+    private int awaitJob(
+            ApiClient client,
+            JobReport submitted,
+            ApiClient.ReportListener listener,
+            TemporaryRun.ResultPrinter printer)
+            throws IOException, InterruptedException {
+        System.err.print(ResumeFormats.formatReuse(submitted));
+        JobReport report = waitOptions.awaitJob(client, submitted.getJobId(), listener);
+        printer.printResult(report);
+        return WaitOptions.getExitCode(report).getNumber();
     }
 }
