@@ -12,6 +12,7 @@ import io.spotline.api.ParquetOptions;
 import io.spotline.api.PinnedObject;
 import io.spotline.api.Pipeline;
 import io.spotline.api.TsvOptions;
+import io.spotline.execution.operator.KeyedParquetReader;
 import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.operator.StageReaders;
 import io.spotline.format.parquet.read.ParquetInput;
@@ -23,6 +24,7 @@ import io.spotline.format.source.SourceReader;
 import io.spotline.format.source.TextFormat;
 import io.spotline.format.source.TsvFormat;
 import io.spotline.protocol.message.Source;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -111,7 +113,28 @@ final class GraphPipeline implements Pipeline {
     @Override
     public <T extends Record> Dataset<T> readParquet(
             String glob, Class<T> type, ParquetOptions options) {
-        return addFileSource(glob, new ParquetInput<>(type, options)).addFunctions(options);
+        ParquetInput<T> format = new ParquetInput<>(type, options);
+        List<Node> keyNodes = new ArrayList<>();
+        List<KeyedParquetReader.KeyInput<?>> keyInputs = new ArrayList<>();
+        for (ParquetOptions.Condition condition : options.conditions()) {
+            if (condition instanceof ParquetOptions.Keys<?> keys) {
+                keyInputs.add(createKeyInput(keys, keyNodes));
+            }
+        }
+        StageReader<T> reader = new KeyedParquetReader<>(format, keyInputs);
+        return addFileSource(glob, format, type, reader, keyNodes).addFunctions(options);
+    }
+
+    /** Appends the dataset of {@code keys} to {@code nodes}. */
+    private <U> KeyedParquetReader.KeyInput<U> createKeyInput(
+            ParquetOptions.Keys<U> keys, List<Node> nodes) {
+        if (!(keys.dataset() instanceof GraphDataset<U> dataset) || dataset.graph != graph) {
+            throw new IllegalArgumentException(
+                    "The keys of componentName=%s are not a dataset of this pipeline"
+                            .formatted(keys.componentName()));
+        }
+        nodes.add(dataset.node);
+        return new KeyedParquetReader.KeyInput<>(dataset.type, keys.getKey());
     }
 
     @Override
@@ -270,13 +293,22 @@ final class GraphPipeline implements Pipeline {
 
     private <R> GraphDataset<R> addFileSource(
             String glob, InputFormat<?> format, Class<R> resultType, StageReader<R> reader) {
+        return addFileSource(glob, format, resultType, reader, List.of());
+    }
+
+    private <R> GraphDataset<R> addFileSource(
+            String glob,
+            InputFormat<?> format,
+            Class<R> resultType,
+            StageReader<R> reader,
+            List<Node> sideInputs) {
         graph.hasHeaderDefinitions |= !StageReaders.isBuiltIn(format);
         Source source = describeSource(glob, format).build();
         return graph.addDataset(
                 "read",
                 new Operation.Read(source, reader),
                 resultType,
-                List.of(),
+                sideInputs,
                 glob,
                 source.getSplittable());
     }

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Adds the conditional stages that replace the broadcast of a table above the limit. */
 final class LookupPlanner {
@@ -108,6 +109,16 @@ final class LookupPlanner {
         String name = node.name + " (" + suffix + ")";
         stages.add(stage.buildStage(name, OUTPUT_KIND_SHUFFLED, node, output, NO_SIDE_INPUT));
         return stages.size() - 1;
+    }
+
+    /** Returns a broadcast input that no task reads if it exceeds the limit, if there is one. */
+    static StageInput createOptionalInput(@Nullable LookupPlanner lookups, int stageIndex) {
+        return lookups == null
+                ? StageInput.newBuilder()
+                        .setStageIndex(stageIndex)
+                        .setKind(INPUT_KIND_BROADCAST)
+                        .build()
+                : lookups.createLimitedInput(stageIndex, INPUT_KIND_BROADCAST);
     }
 
     private StageInput createLimitedInput(int tableIndex, InputKind kind) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node does, as far as the planner must know. Parents are datasets unless stated. */
 sealed interface Operation {
+    /** The parents, if any, are datasets that the reader loads as its first inputs. */
     record Read(Source source, StageReader<?> reader) implements Operation {}
 
     /** What a narrow operator carries from one record to the next. */

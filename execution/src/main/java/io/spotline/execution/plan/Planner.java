@@ -143,8 +143,11 @@ final class Planner {
         }
     }
 
-    private static StageBuilder planRead(Node node, Operation.Read read) {
+    private StageBuilder planRead(Node node, Operation.Read read) {
         StageBuilder stage = new StageBuilder(node, read.reader());
+        for (Node keys : node.parents) {
+            stage.addInput(LookupPlanner.createOptionalInput(lookups, materializeNode(keys)));
+        }
         stage.stage
                 .setSource(read.source())
                 .setUsesEnvironment(read.source().getSideFiles().getIsEnvironment());

@@ -20,6 +20,7 @@ import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,16 @@ class ParquetInputTest {
             List<Integer> items) {}
 
     record Numbered(long id, String label) {}
+
+    record Mixed(
+            long id,
+            Integer small,
+            int block,
+            String label,
+            String text,
+            Double ratio,
+            boolean flag,
+            List<Long> items) {}
 
     record Measurement(int id, Double value) {}
 
@@ -241,6 +252,80 @@ class ParquetInputTest {
                 .hasMessageContaining("truncated or not Parquet");
         assertThatThrownBy(() -> readRows("flipped.parquet", Arrow.class, ParquetOptions.DEFAULT))
                 .hasMessageContaining("incorrect checksum");
+    }
+
+    /** Clustered conditions skip batches and pages, and scattered ones single rows. */
+    @ParameterizedTest
+    @ValueSource(strings = {"v1", "v2"})
+    void decodesTheRowsThatMeetAllConditions(String version) throws Exception {
+        runDuckDb(
+                """
+                COPY (SELECT range AS id, nullif(hash(range) % 50, 7)::INTEGER AS small, (range // 3000 % 4)::INTEGER AS block,
+                  if(range % 11 = 0, NULL, 'x' || hash(range, 1) % 5) AS label, if(range % 13 = 0, NULL, 'y' || range) AS text,
+                  if(range % 17 = 0, NULL, range / 4) AS ratio, range % 3 = 0 AS flag, [range, NULL] AS items FROM range(50000))
+                TO 'ROOT/a.parquet' (ROW_GROUP_SIZE 20000, PARQUET_VERSION\s"""
+                        + version
+                        + ")");
+        ParquetOptions all = ParquetOptions.DEFAULT;
+
+        assertSelection(all.withValues("block", List.of(3, 1)), row -> row.block % 2 == 1);
+        assertSelection(
+                all.withRange("small", null, 3)
+                        .withValues("label", List.of("x1", "x4"))
+                        .withRange("block", 2, 2),
+                row ->
+                        row.small != null
+                                && row.small <= 3
+                                && row.block == 2
+                                && Arrays.asList("x1", "x4").contains(row.label));
+        assertSelection(
+                all.withValues("text", List.of("y13", "y14", "y49999")),
+                row -> row.id == 14 || row.id == 49_999);
+        assertSelection(all.withRange("id", Long.MIN_VALUE, 5L), row -> row.id <= 5);
+    }
+
+    private void assertSelection(ParquetOptions options, Predicate<Mixed> isSelected)
+            throws Exception {
+        TestJobs.Result result =
+                TestJobs.runJob(
+                        pipeline -> {
+                            String path = directory + "/a.parquet";
+                            pipeline.readParquet(path, Mixed.class, options)
+                                    .writeText("actual", Record::toString);
+                            pipeline.readParquet(path, Mixed.class)
+                                    .filter(isSelected)
+                                    .writeText("expected", Record::toString);
+                        },
+                        TestJobs.LARGE_BUDGET);
+        assertThat(result.getLines("actual")).isNotEmpty().isEqualTo(result.getLines("expected"));
+    }
+
+    /** The steps give keys in the bitmap, beyond it, and below 0. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 1_000_000_007, -3})
+    void dropsMostRowsWithoutAKey(long step) throws Exception {
+        runDuckDb(
+                "COPY (SELECT range * %d AS id, 'a' AS label FROM range(50000)) TO 'ROOT/a.parquet' (ROW_GROUP_SIZE 4096)"
+                        .formatted(step));
+        List<String> matches =
+                LongStream.range(0, 100).mapToObj(index -> "" + 300 * index * step).toList();
+
+        assertThat(readByKeys(step, 1 << 20)).containsSubsequence(matches).hasSizeLessThan(500);
+        assertThat(readByKeys(step, 10)).as("above the broadcast limit").hasSize(50_000);
+    }
+
+    private List<String> readByKeys(long step, long broadcastLimitBytes) throws Exception {
+        return TestJobs.runJob(
+                        pipeline -> {
+                            pipeline.setBroadcastLimit(broadcastLimitBytes);
+                            ParquetOptions options =
+                                    ParquetOptions.DEFAULT.withKeysOf(
+                                            "id", pipeline.range(100), index -> 300 * index * step);
+                            pipeline.readParquet(directory + "/a.parquet", Numbered.class, options)
+                                    .writeText("ids", row -> "" + row.id);
+                        },
+                        TestJobs.LARGE_BUDGET)
+                .getLines("ids");
     }
 
     private byte[] loadFixture(String name) throws Exception {

@@ -6,65 +6,78 @@ import static java.util.Objects.requireNonNull;
 import io.spotline.api.MalformedRecordException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
-import org.apache.parquet.bytes.ByteBufferInputStream;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ValuesType;
-import org.apache.parquet.column.values.ValuesReader;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Type;
+import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.apache.parquet.schema.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the chunks of one primitive column in batches. An entry is a value or a null, with its
- * levels. The plain and dictionary encodings are decoded here, and the others by parquet-column.
+ * levels. It fetches no chunk and decompresses no page without a selected entry.
  */
 final class ChunkReader {
     private static final int MAX_PAGE_BYTES = 1 << 30;
+
+    private static final int[] ALL_ROWS = IntStream.range(0, Vector.CAPACITY).toArray();
+
+    /** Reads a chunk's stored bytes. */
+    @FunctionalInterface
+    interface ChunkLoader {
+        /** The result may be {@code buffer}, and has padding. */
+        byte[] loadChunk(byte[] buffer) throws IOException;
+    }
 
     final ParquetColumn column;
     final ValueConverter converter;
     final Vector values;
     final int[] definitionLevels = new int[Vector.CAPACITY];
     final int[] repetitionLevels = new int[Vector.CAPACITY];
-
-    private final Type storedType;
-    private final int[] dictionaryIndexes = new int[Vector.CAPACITY];
-    private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
+    private final PageValues pageValues;
+    // For a page with nulls: the selected rows that have a value, and its index among the values.
+    private final int[] presentRows = new int[Vector.CAPACITY];
+    private final int[] positions = new int[Vector.CAPACITY];
+    private final int[] positionsByRow = new int[Vector.CAPACITY];
+    private ColumnMetaData metadata = new ColumnMetaData();
+    private @Nullable ChunkLoader pendingLoader;
     private ByteBuffer chunk = ByteBuffer.allocate(0);
     private ByteBuffer page = ByteBuffer.allocate(0);
     private long remainingEntryCount;
+    private long pendingSkipCount;
     private int remainingPageEntryCount;
     private @Nullable Vector dictionary;
     private @Nullable HybridDecoder definitionDecoder;
     private @Nullable HybridDecoder repetitionDecoder;
-    private @Nullable HybridDecoder indexDecoder;
-    private @Nullable ValuesReader libraryReader;
 
     ChunkReader(ParquetColumn column, ValueConverter converter) {
         this.column = column;
         this.converter = converter;
-        storedType = requireNonNull(column.getElement().getType());
         values = new Vector(converter, Vector.CAPACITY);
+        pageValues = new PageValues(column, converter);
     }
 
-    void openChunk(ColumnMetaData metadata, byte[] content) {
-        codec = requireNonNull(metadata.getCodec());
-        chunk = ByteBuffer.wrap(content);
+    /** Sets {@code rows} to 0, 1, 2 and so on. */
+    static void selectAllRows(int[] rows) {
+        System.arraycopy(ALL_ROWS, 0, rows, 0, rows.length);
+    }
+
+    void openChunk(ColumnMetaData chunkMetadata, ChunkLoader loader) {
+        metadata = chunkMetadata;
+        pendingLoader = loader;
         remainingEntryCount = metadata.getNum_values();
+        pendingSkipCount = 0;
         remainingPageEntryCount = 0;
         dictionary = null;
+        values.dictionary = null;
     }
 
     long getRemainingEntryCount() {
@@ -73,19 +86,48 @@ final class ChunkReader {
 
     /** Reads {@code count} entries, at most {@link Vector#CAPACITY}. */
     void readEntries(int count) {
+        readEntries(count, ALL_ROWS, count);
+    }
+
+    /** Of {@code count} entries, decodes those in the first {@code selectedCount} {@code rows}. */
+    void readEntries(int count, int[] rows, int selectedCount) {
+        remainingEntryCount -= count;
+        if (selectedCount == 0) {
+            pendingSkipCount += count;
+            return;
+        }
+        if (pendingLoader != null) {
+            loadChunk(pendingLoader);
+        }
         try {
-            values.hasNulls = false;
-            for (int index = 0; index < count; ) {
+            while (pendingSkipCount > 0) {
                 if (remainingPageEntryCount == 0) {
                     readPage();
                 } else {
-                    int pageCount = Math.min(count - index, remainingPageEntryCount);
-                    readPageEntries(index, pageCount);
-                    remainingPageEntryCount -= pageCount;
-                    index += pageCount;
+                    int skipCount =
+                            (int)
+                                    Math.min(
+                                            pendingSkipCount,
+                                            Math.min(remainingPageEntryCount, Vector.CAPACITY));
+                    readPageEntries(0, skipCount, rows, 0, 0);
+                    pendingSkipCount -= skipCount;
                 }
             }
-            remainingEntryCount -= count;
+            values.hasNulls = false;
+            for (int row = 0, index = 0; row < count; ) {
+                if (remainingPageEntryCount == 0) {
+                    readPage();
+                } else {
+                    int endRow = row + Math.min(count - row, remainingPageEntryCount);
+                    int endIndex =
+                            endRow == count
+                                    ? selectedCount
+                                    : findIndex(rows, selectedCount, endRow);
+                    readPageEntries(row, endRow, rows, index, endIndex);
+                    row = endRow;
+                    index = endIndex;
+                }
+            }
         } catch (MalformedRecordException | ArithmeticException cause) {
             throw new MalformedRecordException(
                     "column \"%s\": %s".formatted(column.name(), cause.getMessage()));
@@ -95,111 +137,75 @@ final class ChunkReader {
         }
     }
 
-    private void readPageEntries(int start, int count) {
-        int end = start + count;
-        int valueCount = count;
-        int maxLevel = column.definitionLevel();
+    private void loadChunk(ChunkLoader loader) {
+        pendingLoader = null;
+        try {
+            chunk =
+                    ByteBuffer.wrap(
+                            loader.loadChunk(chunk.array()),
+                            0,
+                            (int) metadata.getTotal_compressed_size());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Returns how many of the first {@code count} {@code rows} precede {@code row}. */
+    private static int findIndex(int[] rows, int count, int row) {
+        int index = Arrays.binarySearch(rows, 0, count, row);
+        return index < 0 ? ~index : index;
+    }
+
+    /**
+     * Reads from {@code startRow} to {@code endRow}, whose selected rows are in a range of {@code
+     * rows}.
+     */
+    private void readPageEntries(
+            int startRow, int endRow, int[] rows, int startIndex, int endIndex) {
+        int count = endRow - startRow;
+        remainingPageEntryCount -= count;
         if (repetitionDecoder != null) {
-            repetitionDecoder.readValues(repetitionLevels, start, count);
+            repetitionDecoder.readValues(repetitionLevels, startRow, count);
         }
+        boolean mayHaveNulls = false;
         if (definitionDecoder != null) {
-            definitionDecoder.readValues(definitionLevels, start, count);
-            for (int index = start; index < end; index++) {
-                valueCount -= (definitionLevels[index] - maxLevel) >>> 31;
-            }
+            mayHaveNulls = !definitionDecoder.hasRun(column.definitionLevel(), count);
+            definitionDecoder.readValues(definitionLevels, startRow, count);
         }
-        readValues(start, valueCount);
-        if (valueCount < count && !values.hasNulls) {
+        pageValues.decodeValues(
+                mayHaveNulls
+                        ? selectPresentRows(startRow, endRow, rows, startIndex, endIndex)
+                        : new PageValues.Selection(
+                                count, rows, startRow, rows, startIndex, endIndex),
+                dictionary,
+                values);
+    }
+
+    /** Also marks the selected rows that are null. */
+    private PageValues.Selection selectPresentRows(
+            int startRow, int endRow, int[] rows, int startIndex, int endIndex) {
+        int maxLevel = column.definitionLevel();
+        int valueCount = 0;
+        for (int row = startRow; row < endRow; row++) {
+            positionsByRow[row] = valueCount;
+            valueCount += ~(definitionLevels[row] - maxLevel) >>> 31;
+        }
+        if (!values.hasNulls) {
             values.hasNulls = true;
             Arrays.fill(values.isNull, false);
         }
-        // Moves each value to its entry. Those before the first null are there already.
-        for (int index = end - 1, source = start + valueCount - 1; source < index; index--) {
-            if (definitionLevels[index] < maxLevel) {
-                values.isNull[index] = true;
-            } else if (values.hasObjects) {
-                values.objects[index] = values.objects[source--];
-            } else {
-                values.numbers[index] = values.numbers[source--];
-            }
+        int presentCount = 0;
+        for (int index = startIndex; index < endIndex; index++) {
+            int row = rows[index];
+            values.isNull[row] = definitionLevels[row] < maxLevel;
+            presentRows[presentCount] = row;
+            positions[presentCount] = positionsByRow[row];
+            presentCount += ~(definitionLevels[row] - maxLevel) >>> 31;
         }
+        return new PageValues.Selection(valueCount, positions, 0, presentRows, 0, presentCount);
     }
 
-    private void readValues(int start, int count) {
-        if (indexDecoder == null) {
-            decodeValues(values, start, count);
-            return;
-        }
-        Vector entries = requireNonNull(dictionary, "the dictionary page is missing");
-        indexDecoder.readValues(dictionaryIndexes, 0, count);
-        if (values.hasObjects) {
-            for (int index = 0; index < count; index++) {
-                values.objects[start + index] = entries.objects[dictionaryIndexes[index]];
-            }
-        } else {
-            for (int index = 0; index < count; index++) {
-                values.numbers[start + index] = entries.numbers[dictionaryIndexes[index]];
-            }
-        }
-    }
-
-    private void decodeValues(Vector target, int start, int count) {
-        long[] numbers = target.numbers;
-        int end = start + count;
-        if (libraryReader != null) {
-            for (int index = start; index < end; index++) {
-                decodeWithLibrary(libraryReader, target, index);
-            }
-        } else if (storedType == Type.INT64 || storedType == Type.DOUBLE) {
-            page.asLongBuffer().get(numbers, start, count);
-            page.position(page.position() + count * Long.BYTES);
-        } else if (storedType == Type.INT32) {
-            for (int index = start; index < end; index++) {
-                numbers[index] = page.getInt();
-            }
-        } else if (storedType == Type.FLOAT) {
-            for (int index = start; index < end; index++) {
-                numbers[index] = Double.doubleToRawLongBits(page.getFloat());
-            }
-        } else {
-            int fixedLength = storedType == Type.INT96 ? 12 : column.getElement().getType_length();
-            for (int index = start; index < end; index++) {
-                int length = storedType == Type.BYTE_ARRAY ? page.getInt() : fixedLength;
-                int offset = page.position();
-                page.position(offset + length);
-                decodeBytes(page.array(), offset, length, target, index);
-            }
-        }
-        LongUnaryOperator mapNumber = converter.mapNumber();
-        for (int index = start; mapNumber != null && index < end; index++) {
-            numbers[index] = mapNumber.applyAsLong(numbers[index]);
-        }
-    }
-
-    private void decodeWithLibrary(ValuesReader reader, Vector target, int index) {
-        long[] numbers = target.numbers;
-        switch (storedType) {
-            case BOOLEAN -> numbers[index] = reader.readBoolean() ? 1 : 0;
-            case INT32 -> numbers[index] = reader.readInteger();
-            case INT64 -> numbers[index] = reader.readLong();
-            case FLOAT -> numbers[index] = Double.doubleToRawLongBits(reader.readFloat());
-            case DOUBLE -> numbers[index] = Double.doubleToRawLongBits(reader.readDouble());
-            case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
-                byte[] bytes = reader.readBytes().getBytesUnsafe();
-                decodeBytes(bytes, 0, bytes.length, target, index);
-            }
-        }
-    }
-
-    private void decodeBytes(byte[] bytes, int offset, int length, Vector target, int index) {
-        if (converter.decodeObject() != null) {
-            target.objects[index] = converter.decodeObject().decodeValue(bytes, offset, length);
-        } else {
-            target.numbers[index] =
-                    requireNonNull(converter.decodeNumber()).decodeValue(bytes, offset, length);
-        }
-    }
-
+    /** Opens the next page, unless all of its entries are skipped. */
     private void readPage() throws IOException {
         var input = new ByteArrayInputStream(chunk.array(), chunk.position(), chunk.remaining());
         PageHeader header = Util.readPageHeader(input);
@@ -207,6 +213,40 @@ final class ChunkReader {
         ByteBuffer stored =
                 ByteBuffer.wrap(chunk.array(), offset, header.getCompressed_page_size());
         chunk.position(stored.limit());
+        int entryCount =
+                switch (requireNonNull(header.getType())) {
+                    case DATA_PAGE -> requireNonNull(header.getData_page_header()).getNum_values();
+                    case DATA_PAGE_V2 ->
+                            requireNonNull(header.getData_page_header_v2()).getNum_values();
+                    case DICTIONARY_PAGE, INDEX_PAGE -> 0;
+                };
+        if (entryCount < 0) {
+            throw new MalformedRecordException("a page has " + entryCount + " values");
+        }
+        checkPage(header, stored);
+        if (entryCount <= pendingSkipCount && header.getType() != PageType.DICTIONARY_PAGE) {
+            pendingSkipCount -= entryCount;
+            return;
+        }
+        int length = header.getUncompressed_page_size();
+        if (page.capacity() < length + PageDecompressor.PADDING_BYTES) {
+            page =
+                    ByteBuffer.allocate(length + length / 8 + PageDecompressor.PADDING_BYTES)
+                            .order(LITTLE_ENDIAN);
+        }
+        page.clear().limit(length);
+        remainingPageEntryCount = entryCount;
+        if (header.getType() == PageType.DICTIONARY_PAGE) {
+            readDictionary(
+                    requireNonNull(header.getDictionary_page_header()).getNum_values(), stored);
+        } else if (header.getType() == PageType.DATA_PAGE) {
+            openFirstVersion(requireNonNull(header.getData_page_header()), stored);
+        } else {
+            openSecondVersion(requireNonNull(header.getData_page_header_v2()), stored);
+        }
+    }
+
+    private static void checkPage(PageHeader header, ByteBuffer stored) {
         if (header.isSetCrc()) {
             CRC32 checksum = new CRC32();
             checksum.update(stored.duplicate());
@@ -214,39 +254,37 @@ final class ChunkReader {
                 throw new MalformedRecordException("a page has an incorrect checksum");
             }
         }
-        int length = header.getUncompressed_page_size();
-        if (length > MAX_PAGE_BYTES) {
+        if (header.getUncompressed_page_size() > MAX_PAGE_BYTES) {
             throw new MalformedRecordException(
-                    "a page has %d bytes, but the limit is %d".formatted(length, MAX_PAGE_BYTES));
-        }
-        if (page.capacity() < length + Long.BYTES) {
-            page = ByteBuffer.allocate(length + Long.BYTES).order(LITTLE_ENDIAN);
-        }
-        page.clear().limit(length);
-        indexDecoder = null;
-        libraryReader = null;
-        switch (requireNonNull(header.getType())) {
-            case DICTIONARY_PAGE -> {
-                PageDecompressor.decompressPage(codec, stored, page.duplicate());
-                int count = requireNonNull(header.getDictionary_page_header()).getNum_values();
-                dictionary = new Vector(converter, Math.min(count, length));
-                decodeValues(dictionary, 0, count);
-            }
-            case DATA_PAGE ->
-                    openFirstVersion(requireNonNull(header.getData_page_header()), stored);
-            case DATA_PAGE_V2 ->
-                    openSecondVersion(requireNonNull(header.getData_page_header_v2()), stored);
-            case INDEX_PAGE -> {}
+                    "a page has %d bytes, but the limit is %d"
+                            .formatted(header.getUncompressed_page_size(), MAX_PAGE_BYTES));
         }
     }
 
+    private void readDictionary(int count, ByteBuffer stored) throws IOException {
+        PageDecompressor.decompressPage(getCodec(), stored, page.duplicate());
+        int[] rows = new int[Math.min(count, page.limit())];
+        for (int row = 0; row < rows.length; row++) {
+            rows[row] = row;
+        }
+        dictionary = new Vector(converter, rows.length);
+        pageValues.openPage(page, Encoding.PLAIN, count);
+        pageValues.decodeValues(
+                new PageValues.Selection(count, rows, 0, rows, 0, count), null, dictionary);
+        values.dictionary = values.hasObjects ? dictionary : null;
+    }
+
+    private CompressionCodec getCodec() {
+        return requireNonNull(metadata.getCodec());
+    }
+
     private void openFirstVersion(DataPageHeader header, ByteBuffer stored) throws IOException {
-        PageDecompressor.decompressPage(codec, stored, page.duplicate());
+        PageDecompressor.decompressPage(getCodec(), stored, page.duplicate());
         repetitionDecoder =
                 openPrefixedLevels(column.repetitionLevel(), header.getRepetition_level_encoding());
         definitionDecoder =
                 openPrefixedLevels(column.definitionLevel(), header.getDefinition_level_encoding());
-        openValues(requireNonNull(header.getEncoding()), header.getNum_values());
+        pageValues.openPage(page, requireNonNull(header.getEncoding()), header.getNum_values());
     }
 
     private void openSecondVersion(DataPageHeaderV2 header, ByteBuffer stored) throws IOException {
@@ -256,10 +294,10 @@ final class ChunkReader {
         repetitionDecoder = openLevels(column.repetitionLevel(), repetitionBytes);
         definitionDecoder = openLevels(column.definitionLevel(), definitionBytes);
         PageDecompressor.decompressPage(
-                header.isIs_compressed() ? codec : CompressionCodec.UNCOMPRESSED,
+                header.isIs_compressed() ? getCodec() : CompressionCodec.UNCOMPRESSED,
                 stored,
                 page.duplicate());
-        openValues(requireNonNull(header.getEncoding()), header.getNum_values());
+        pageValues.openPage(page, requireNonNull(header.getEncoding()), header.getNum_values());
     }
 
     private @Nullable HybridDecoder openPrefixedLevels(int maxLevel, @Nullable Encoding encoding) {
@@ -276,31 +314,5 @@ final class ChunkReader {
         return maxLevel == 0
                 ? null
                 : new HybridDecoder(page.array(), offset, offset + byteCount, bitWidth);
-    }
-
-    private void openValues(Encoding encoding, int entryCount) throws IOException {
-        if (entryCount < 0) {
-            throw new MalformedRecordException("a page has " + entryCount + " values");
-        }
-        remainingPageEntryCount = entryCount;
-        if (!page.hasRemaining()) {
-            return;
-        }
-        if (encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY) {
-            int bitWidth = page.get();
-            indexDecoder = new HybridDecoder(page.array(), page.position(), page.limit(), bitWidth);
-        } else if (encoding != Encoding.PLAIN || storedType == Type.BOOLEAN) {
-            PrimitiveTypeName typeName =
-                    storedType == Type.BYTE_ARRAY
-                            ? PrimitiveTypeName.BINARY
-                            : PrimitiveTypeName.valueOf(storedType.name());
-            var type = Types.required(typeName).length(column.getElement().getType_length());
-            libraryReader =
-                    org.apache.parquet.column.Encoding.valueOf(encoding.name())
-                            .getValuesReader(
-                                    new ColumnDescriptor(new String[] {"c"}, type.named("c"), 0, 0),
-                                    ValuesType.VALUES);
-            libraryReader.initFromPage(entryCount, ByteBufferInputStream.wrap(page.slice()));
-        }
     }
 }

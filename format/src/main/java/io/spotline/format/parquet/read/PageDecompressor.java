@@ -2,7 +2,6 @@ package io.spotline.format.parquet.read;
 
 import com.github.luben.zstd.Zstd;
 import io.airlift.compress.v3.lz4.Lz4JavaDecompressor;
-import io.airlift.compress.v3.snappy.SnappyJavaDecompressor;
 import io.spotline.api.MalformedRecordException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -15,6 +14,9 @@ import org.brotli.dec.BrotliInputStream;
 /** The compression codecs of pages. */
 @SuppressWarnings("ByteBufferBackingArray") // No buffer is a slice.
 final class PageDecompressor {
+    /** The arrays of both buffers need this many bytes after their limits. */
+    static final int PADDING_BYTES = SnappyDecoder.PADDING_BYTES;
+
     private PageDecompressor() {}
 
     /** Decompresses the remaining bytes of {@code source} to exactly those of {@code target}. */
@@ -35,10 +37,16 @@ final class PageDecompressor {
                         source.get(output, start, expectedLength);
                         yield length;
                     }
-                    case SNAPPY ->
-                            new SnappyJavaDecompressor()
-                                    .decompress(
-                                            input, offset, length, output, start, expectedLength);
+                    case SNAPPY -> {
+                        SnappyDecoder.decodeBlock(
+                                input,
+                                offset,
+                                offset + length,
+                                output,
+                                start,
+                                start + expectedLength);
+                        yield expectedLength;
+                    }
                     case ZSTD ->
                             Zstd.decompressByteArray(
                                     output, start, expectedLength, input, offset, length);

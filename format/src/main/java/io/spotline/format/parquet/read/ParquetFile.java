@@ -10,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,12 +34,14 @@ public final class ParquetFile {
      * What the footer says about a top-level column, for estimates.
      *
      * @param distinctCount the highest count of a row group, if all have one
+     * @param hasAllBounds whether {@code min} and {@code max} cover every row group with a value
      * @param min absent unless the column is stored as signed integers
      */
     public record ColumnSummary(
             long uncompressedBytes,
             boolean mayHaveNulls,
             OptionalLong distinctCount,
+            boolean hasAllBounds,
             OptionalLong min,
             OptionalLong max) {}
 
@@ -84,7 +87,13 @@ public final class ParquetFile {
         }
     }
 
-    static byte[] readRange(FileSplit file, long offset, long length) throws IOException {
+    private static byte[] readRange(FileSplit file, long offset, long length) throws IOException {
+        return Arrays.copyOf(readRange(file, offset, length, new byte[0]), (int) length);
+    }
+
+    /** Returns {@code buffer} or a longer array, with the bytes and then padding. */
+    static byte[] readRange(FileSplit file, long offset, long length, byte[] buffer)
+            throws IOException {
         if (offset < 0 || length < 0 || length > file.getStoredFile().length() - offset) {
             throw new MalformedRecordException(
                     "the Parquet footer is damaged: %d bytes at offset %d are outside the file"
@@ -95,9 +104,12 @@ public final class ParquetFile {
                     "a column chunk has %d bytes, but the limit is %d; write smaller row groups"
                             .formatted(length, MAX_RANGE_BYTES));
         }
-        byte[] bytes = new byte[(int) length];
+        // The next chunk of a column is often slightly longer.
+        int spareBytes = buffer.length / 8;
+        int paddedLength = (int) length + PageDecompressor.PADDING_BYTES;
+        byte[] bytes = buffer.length >= paddedLength ? buffer : new byte[paddedLength + spareBytes];
         try (InputStream input = file.openPinnedRange(file.getStoredFile(), offset, length)) {
-            input.readNBytes(bytes, 0, bytes.length);
+            input.readNBytes(bytes, 0, (int) length);
         }
         return bytes;
     }
@@ -138,7 +150,8 @@ public final class ParquetFile {
      * Returns only reliable bounds. Those of floating-point numbers ignore NaN, INT96 has no
      * defined order, and the deprecated fields compare everything as signed.
      */
-    Optional<Bounds> findBounds(RowGroup group, ParquetColumn column) {
+    synchronized Optional<Bounds> findBounds(RowGroup group, ParquetColumn column) {
+        // Tasks share the footer, and the getters of its bounds replace their fields.
         if (column.chunkIndex() < 0
                 || column.kind() == Kind.FLOAT
                 || column.kind() == Kind.DOUBLE
@@ -172,7 +185,7 @@ public final class ParquetFile {
                             .mapToLong(child -> summarizeColumn(child).uncompressedBytes())
                             .sum();
             OptionalLong absent = OptionalLong.empty();
-            return new ColumnSummary(byteCount, true, absent, absent, absent);
+            return new ColumnSummary(byteCount, true, absent, false, absent, absent);
         }
         long byteCount = 0;
         long distinctCount = 0;
@@ -180,6 +193,7 @@ public final class ParquetFile {
         long max = Long.MIN_VALUE;
         boolean mayHaveNulls = false;
         boolean hasDistinctCount = true;
+        boolean hasAllBounds = true;
         for (RowGroup group : getRowGroups()) {
             ColumnMetaData chunk = getChunk(group, column.chunkIndex());
             Statistics statistics =
@@ -189,6 +203,7 @@ public final class ParquetFile {
             hasDistinctCount &= statistics.isSetDistinct_count();
             distinctCount = Math.max(distinctCount, statistics.getDistinct_count());
             Bounds bounds = isSignedInteger(column) ? findBounds(group, column).orElse(null) : null;
+            hasAllBounds &= bounds != null || statistics.getNull_count() == group.getNum_rows();
             if (bounds != null) {
                 min = Math.min(min, decodeInteger(bounds.min()));
                 max = Math.max(max, decodeInteger(bounds.max()));
@@ -198,6 +213,7 @@ public final class ParquetFile {
                 byteCount,
                 mayHaveNulls && column.definitionLevel() > 0,
                 hasDistinctCount ? OptionalLong.of(distinctCount) : OptionalLong.empty(),
+                hasAllBounds,
                 min <= max ? OptionalLong.of(min) : OptionalLong.empty(),
                 min <= max ? OptionalLong.of(max) : OptionalLong.empty());
     }

@@ -6,33 +6,43 @@ import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
 import io.spotline.api.ParquetOptions;
+import io.spotline.api.PinnedObject;
 import io.spotline.format.codec.DataType;
 import io.spotline.format.source.RecordHandles;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.ref.SoftReference;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.UndeclaredThrowableException;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Parquet files as records. A row group belongs to the split that has its middle byte. */
 public final class ParquetInput<T> implements InputFormat<T> {
+    private static final int MAX_CACHED_FOOTER_COUNT = 16;
+
     private final Class<T> type;
     private final ParquetOptions options;
-    private final List<RangeFilter> filters;
+    private final List<ValueFilter> filters;
+    // The splits of a file are neighbors, and parsing its footer can take longer than reading one.
+    private final Map<PinnedObject, SoftReference<ParquetFile>> footers;
     // Takes a vector per component and a row index. One handle serves all tasks, so the JIT
     // compiles it once.
     private final MethodHandle createRecord;
 
-    /** Throws {@link IllegalArgumentException} for an unsupported type or an invalid range. */
+    /** Throws {@link IllegalArgumentException} for an unsupported type or an invalid condition. */
     public ParquetInput(Class<T> type, ParquetOptions options) {
         DataType.analyzeType(type);
         this.type = type;
         this.options = options;
         filters =
-                options.ranges().stream()
-                        .map(range -> RangeFilter.createFilter(range, type))
+                options.conditions().stream()
+                        .map(condition -> ValueFilter.createFilter(condition, type))
                         .toList();
+        footers = new ConcurrentHashMap<>();
         Constructor<?> constructor = RecordHandles.getConstructor(type);
         Class<?>[] componentTypes = constructor.getParameterTypes();
         MethodHandle[] getters = new MethodHandle[componentTypes.length];
@@ -51,6 +61,29 @@ public final class ParquetInput<T> implements InputFormat<T> {
         } catch (ReflectiveOperationException exception) {
             throw new IllegalArgumentException("cannot construct " + type.getName(), exception);
         }
+    }
+
+    private ParquetInput(ParquetInput<T> original, List<ValueFilter> filters) {
+        type = original.type;
+        options = original.options;
+        footers = original.footers;
+        createRecord = original.createRecord;
+        this.filters = filters;
+    }
+
+    /** Returns a format with one of {@code keySets} for each {@link ParquetOptions.Keys}. */
+    public ParquetInput<T> withKeySets(List<KeySet> keySets) {
+        Iterator<KeySet> remaining = keySets.iterator();
+        return new ParquetInput<>(
+                this,
+                filters.stream()
+                        .map(
+                                filter ->
+                                        filter instanceof ValueFilter.Keys
+                                                ? new ValueFilter.Keys(
+                                                        filter.componentIndex(), remaining.next())
+                                                : filter)
+                        .toList());
     }
 
     private static MethodHandle findGetter(Class<?> type) throws ReflectiveOperationException {
@@ -73,13 +106,26 @@ public final class ParquetInput<T> implements InputFormat<T> {
 
     @Override
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
-        new SplitReader(split, type, options.allowsMissingColumns(), filters)
+        new SplitReader(split, loadFooter(split), type, options.allowsMissingColumns(), filters)
                 .readBatches(
                         (vectors, rows, count) -> {
                             for (int index = 0; index < count; index++) {
                                 output.emit(createRecord(vectors, rows[index]));
                             }
                         });
+    }
+
+    private ParquetFile loadFooter(FileSplit split) throws IOException {
+        SoftReference<ParquetFile> cached = footers.get(split.getStoredFile());
+        ParquetFile file = cached == null ? null : cached.get();
+        if (file == null) {
+            file = ParquetFile.readFooter(split);
+            if (footers.size() >= MAX_CACHED_FOOTER_COUNT) {
+                footers.clear();
+            }
+            footers.put(split.getStoredFile(), new SoftReference<>(file));
+        }
+        return file;
     }
 
     private T createRecord(Vector[] vectors, int row) {

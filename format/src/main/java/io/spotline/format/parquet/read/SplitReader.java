@@ -3,9 +3,10 @@ package io.spotline.format.parquet.read;
 import io.spotline.api.FileSplit;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.format.source.ColumnNames;
-import java.io.IOException;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,22 +21,35 @@ final class SplitReader {
         void acceptBatch(Vector[] vectors, int[] rows, int count);
     }
 
+    private static final int BATCHES_PER_REORDERING = 32;
+
     private final FileSplit split;
-    private final List<RangeFilter> filters;
+    // The most selective one first. The order affects only the time.
+    private final List<RowSelector> selectors = new ArrayList<>();
     private final ParquetFile file;
     private final RecordComponent[] components;
     private final NestedReader[] readers;
     private final Vector[] vectors;
+    private final boolean[] isDecoded;
+    private int batchCount;
 
     SplitReader(
-            FileSplit split, Class<?> type, boolean allowsMissingColumns, List<RangeFilter> filters)
-            throws IOException {
+            FileSplit split,
+            ParquetFile file,
+            Class<?> type,
+            boolean allowsMissingColumns,
+            List<ValueFilter> filters) {
         this.split = split;
-        this.filters = filters;
-        file = ParquetFile.readFooter(split);
+        this.file = file;
         components = type.getRecordComponents();
         readers = new NestedReader[components.length];
         vectors = new Vector[components.length];
+        isDecoded = new boolean[components.length];
+        filters.forEach(
+                filter ->
+                        selectors.add(
+                                new RowSelector(
+                                        filter, components[filter.componentIndex()].getType())));
         ColumnBinder binder = new ColumnBinder(allowsMissingColumns);
         for (int index = 0; index < components.length; index++) {
             RecordComponent component = components[index];
@@ -69,7 +83,7 @@ final class SplitReader {
         return vector;
     }
 
-    void readBatches(BatchConsumer consumer) throws IOException {
+    void readBatches(BatchConsumer consumer) {
         int[] rows = new int[Vector.CAPACITY];
         for (RowGroup group : file.getRowGroups()) {
             if (group.getNum_rows() == 0 || !isInSplit(group) || !mayMatchFilters(group)) {
@@ -77,14 +91,7 @@ final class SplitReader {
             }
             openRowGroup(group);
             for (long remaining = group.getNum_rows(); remaining > 0; remaining -= rows.length) {
-                int count = (int) Math.min(remaining, rows.length);
-                readVectors(count);
-                for (int index = 0; index < count; index++) {
-                    rows[index] = index;
-                }
-                for (RangeFilter filter : filters) {
-                    count = filter.selectRows(vectors[filter.componentIndex()], rows, count);
-                }
+                int count = readBatch((int) Math.min(remaining, rows.length), rows);
                 checkPrimitives(rows, count);
                 consumer.acceptBatch(vectors, rows, count);
             }
@@ -103,17 +110,18 @@ final class SplitReader {
     }
 
     private boolean mayMatchFilters(RowGroup group) {
-        for (RangeFilter filter : filters) {
+        for (RowSelector selector : selectors) {
+            ValueFilter filter = selector.filter;
             int index = filter.componentIndex();
             boolean mayMatch =
                     readers[index] instanceof NestedReader.Leaf leaf
                             ? file.findBounds(group, leaf.chunk.column)
                                     .map(
                                             bounds ->
-                                                    filter.overlapsBounds(
-                                                            bounds, leaf.chunk.converter))
+                                                    overlapsBounds(
+                                                            filter, bounds, leaf.chunk.converter))
                                     .orElse(true)
-                            : filter.containsValue(vectors[index].getObject(0));
+                            : selector.selectRows(vectors[index], new int[1], 1) > 0;
             if (!mayMatch) {
                 return false;
             }
@@ -121,7 +129,18 @@ final class SplitReader {
         return true;
     }
 
-    private void openRowGroup(RowGroup group) throws IOException {
+    private static boolean overlapsBounds(
+            ValueFilter filter, ParquetFile.Bounds bounds, ValueConverter converter) {
+        try {
+            return filter.overlapsRange(
+                    converter.decodeBound(bounds.min()), converter.decodeBound(bounds.max()));
+        } catch (MalformedRecordException | ArithmeticException | NumberFormatException _) {
+            // A bound need not be a value: writers truncate long ones.
+            return true;
+        }
+    }
+
+    private void openRowGroup(RowGroup group) {
         for (NestedReader reader : readers) {
             for (NestedReader.Leaf leaf : reader.leaves) {
                 ParquetColumn column = leaf.chunk.column;
@@ -136,23 +155,46 @@ final class SplitReader {
                 }
                 leaf.chunk.openChunk(
                         chunk,
-                        ParquetFile.readRange(
-                                split,
-                                ParquetFile.getStartOffset(chunk),
-                                chunk.getTotal_compressed_size()));
+                        buffer ->
+                                ParquetFile.readRange(
+                                        split,
+                                        ParquetFile.getStartOffset(chunk),
+                                        chunk.getTotal_compressed_size(),
+                                        buffer));
             }
         }
     }
 
-    private void readVectors(int count) {
+    /** Each column is decoded only for the rows that the filters before it have selected. */
+    private int readBatch(int rowCount, int[] rows) {
+        ChunkReader.selectAllRows(rows);
+        Arrays.fill(isDecoded, false);
+        int count = rowCount;
+        for (RowSelector selector : selectors) {
+            int index = selector.filter.componentIndex();
+            readVector(index, rowCount, rows, count);
+            count = selector.selectRows(vectors[index], rows, count);
+        }
         for (int index = 0; index < readers.length; index++) {
-            NestedReader reader = readers[index];
-            if (reader instanceof NestedReader.Leaf leaf) {
-                leaf.chunk.readEntries(count);
-            } else if (!reader.leaves.isEmpty()) {
-                for (int row = 0; row < count; row++) {
-                    vectors[index].objects[row] = reader.readValue();
-                }
+            readVector(index, rowCount, rows, count);
+        }
+        if (batchCount++ % BATCHES_PER_REORDERING == 0) {
+            selectors.sort(Comparator.comparingDouble(RowSelector::getKeptShare));
+        }
+        return count;
+    }
+
+    private void readVector(int index, int rowCount, int[] rows, int selectedCount) {
+        if (isDecoded[index]) {
+            return;
+        }
+        isDecoded[index] = true;
+        NestedReader reader = readers[index];
+        if (reader instanceof NestedReader.Leaf leaf) {
+            leaf.chunk.readEntries(rowCount, rows, selectedCount);
+        } else if (!reader.leaves.isEmpty()) {
+            for (int row = 0; row < rowCount; row++) {
+                vectors[index].objects[row] = reader.readValue();
             }
         }
     }

@@ -4,15 +4,22 @@ import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One batch of one column's values, as {@link ValueConverter} represents them. */
+/**
+ * One batch of one column's values, as {@link ValueConverter} represents them. Only the selected
+ * rows have values.
+ */
 final class Vector {
     static final int CAPACITY = 1024;
+    static final int NO_ENTRY = -1;
 
     final boolean hasObjects;
     final long[] numbers;
     final @Nullable Object[] objects;
     final boolean[] isNull = new boolean[CAPACITY];
     private final LongFunction<Object> boxNumber;
+    // For objects with a dictionary, the entry of each row, or NO_ENTRY for one in objects.
+    final int[] entryIndexes;
+    @Nullable Vector dictionary;
     // If false, isNull is stale.
     boolean hasNulls;
 
@@ -30,13 +37,19 @@ final class Vector {
         this.boxNumber = boxNumber;
         numbers = new long[hasObjects ? 0 : capacity];
         objects = new Object[hasObjects ? capacity : 0];
+        entryIndexes = new int[objects.length];
     }
 
     @Nullable Object getObject(int index) {
         if (hasNulls && isNull[index]) {
             return null;
         }
-        return hasObjects ? objects[index] : boxNumber.apply(numbers[index]);
+        if (!hasObjects) {
+            return boxNumber.apply(numbers[index]);
+        }
+        return dictionary == null || entryIndexes[index] == NO_ENTRY
+                ? objects[index]
+                : dictionary.objects[entryIndexes[index]];
     }
 
     /** For a value that is not null. */
@@ -50,6 +63,6 @@ final class Vector {
     }
 
     private Object requireObject(int index) {
-        return Objects.requireNonNull(objects[index]);
+        return Objects.requireNonNull(getObject(index));
     }
 }
