@@ -21,13 +21,13 @@ import io.spotline.sql.runtime.Strings;
 import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** Converts plans to datasets. */
 final class PlanLowering {
@@ -49,14 +49,14 @@ final class PlanLowering {
         if (plan instanceof Plan.Shared shared && sharedRowsById.containsKey(shared.id())) {
             return sharedRowsById.get(shared.id());
         }
-        Set<Column> used = new HashSet<>(plan.findUsedColumns());
-        if (plan.passesColumns()) {
-            used.addAll(required);
-        }
-        List<Rows> inputs = plan.getInputs().stream().map(input -> lowerPlan(input, used)).toList();
+        Set<Column> used = plan.findInputColumns(required);
+        List<Rows> inputs =
+                plan instanceof Plan.KeyFilter
+                        ? List.of()
+                        : plan.getInputs().stream().map(input -> lowerPlan(input, used)).toList();
         Rows rows =
                 switch (plan) {
-                    case Plan.Scan scan -> new ScanLowering(job, scan).lowerScan();
+                    case Plan.Scan _, Plan.KeyFilter _ -> lowerScan(plan, new ArrayList<>());
                     case Plan.Range range ->
                             new Rows(
                                     job.define.addCall(
@@ -94,7 +94,7 @@ final class PlanLowering {
                     case Plan.Union union -> lowerUnion(union, inputs);
                 };
         if (inputs.stream().noneMatch(input -> input.dataset().equals(rows.dataset()))) {
-            String description = printer.describeNode(plan).replaceAll("\\p{Cc}", " ");
+            String description = printer.describeStage(plan).replaceAll("\\p{Cc}", " ");
             job.define.addCall(
                     Dataset.class,
                     "named",
@@ -102,6 +102,25 @@ final class PlanLowering {
                     Strings.getPrefix(description, MAX_NAME_LENGTH));
         }
         return rows;
+    }
+
+    /** Appends the key filters above the scan to {@code conditions}. */
+    private Rows lowerScan(Plan plan, List<Operand> conditions) {
+        if (!(plan instanceof Plan.KeyFilter filter)) {
+            return new ScanLowering(job, (Plan.Scan) plan, conditions).lowerScan();
+        }
+        Rows source = lowerPlan(filter.source(), Set.of());
+        Expression key =
+                Operation.createCoalesce(JobBuilder.toLong(filter.key()), Literal.createLong(0));
+        conditions.add(
+                job.define.addCall(
+                        Steps.class,
+                        "selectKeys",
+                        RowType.getComponentName(plan.getColumns().indexOf(filter.column())),
+                        source.dataset(),
+                        job.createFunction(source.columns())
+                                .returnValue(ToLongFunction.class, key)));
+        return lowerScan(filter.input(), conditions);
     }
 
     private Rows lowerProject(Plan.Project project, Rows input) {

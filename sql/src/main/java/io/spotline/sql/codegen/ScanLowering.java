@@ -18,12 +18,15 @@ import io.spotline.sql.runtime.SequencingFiles;
 import io.spotline.sql.runtime.Steps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
-/** Reads a table, and passes the scan's hints to its format. */
-record ScanLowering(JobBuilder job, Plan.Scan scan) {
+/** Reads a table, and passes the scan's hints and any {@code keyConditions} to its format. */
+record ScanLowering(JobBuilder job, Plan.Scan scan, List<Operand> keyConditions) {
+    // The job's define method has the values.
+    private static final int MAX_PUSHED_VALUE_COUNT = 20;
+
     private record Bounds(long min, long max) {}
 
     Rows lowerScan() {
@@ -42,17 +45,23 @@ record ScanLowering(JobBuilder job, Plan.Scan scan) {
     }
 
     private Rows readParquet() {
-        List<@Nullable Object> ranges = new ArrayList<>();
+        List<Operand> conditions = new ArrayList<>();
         for (Column column : scan.columns()) {
             String name = RowType.getComponentName(scan.columns().indexOf(column));
             Bounds bounds = findBounds(column::equals);
             if (column.type().getJavaType() == long.class && isNarrow(bounds)) {
-                ranges.addAll(List.of(name, bounds.min, bounds.max));
+                conditions.add(selectRange(name, bounds.min, bounds.max));
             } else if (column.type().getJavaType() == int.class && isNarrow(bounds)) {
-                ranges.addAll(List.of(name, clampToInt(bounds.min), clampToInt(bounds.max)));
+                conditions.add(selectRange(name, clampToInt(bounds.min), clampToInt(bounds.max)));
             }
-            findText(column::equals).ifPresent(text -> ranges.addAll(List.of(name, text, text)));
+            findValues(column)
+                    .ifPresent(
+                            values ->
+                                    conditions.add(
+                                            job.define.addCall(
+                                                    Steps.class, "selectValues", name, values)));
         }
+        conditions.addAll(keyConditions);
         List<Table.StoredColumn> stored =
                 scan.columns().stream().map(scan.table()::getColumn).toList();
         // To count rows, it reads a column that no file has.
@@ -64,9 +73,45 @@ record ScanLowering(JobBuilder job, Plan.Scan scan) {
                                 : stored);
         Operand dataset =
                 job.define.addCall(
-                        Steps.class, "readParquet", PIPELINE, scan.table().glob(), type, ranges);
+                        Steps.class,
+                        "readParquet",
+                        PIPELINE,
+                        scan.table().glob(),
+                        type,
+                        conditions);
         return Rows.fromRecords(
                 dataset, type, Parameter.fromRecord(job.classes, type, scan.columns()));
+    }
+
+    private Operand selectRange(String componentName, Object min, Object max) {
+        return job.define.addCall(Steps.class, "selectRange", componentName, min, max);
+    }
+
+    /** Returns the only values that a hint allows, unless a range says as much. */
+    private Optional<List<Object>> findValues(Column column) {
+        boolean isText = column.type() == SqlType.Scalar.VARCHAR;
+        return scan.hints().stream()
+                .filter(
+                        hint ->
+                                hint.hasOperator(Operator.IN)
+                                        ? isText || column.type().isStoredAsInteger()
+                                        : isText && hint.hasOperator(Operator.EQUAL))
+                .map(Expression::operands)
+                .filter(
+                        operands ->
+                                operands.getFirst().equals(column)
+                                        && operands.getLast() instanceof Literal
+                                        && operands.size() <= MAX_PUSHED_VALUE_COUNT + 1)
+                .map(
+                        operands ->
+                                operands.stream()
+                                        .skip(1)
+                                        .map(
+                                                value ->
+                                                        Objects.requireNonNull(
+                                                                ((Literal) value).value()))
+                                        .toList())
+                .findFirst();
     }
 
     private static int clampToInt(long value) {

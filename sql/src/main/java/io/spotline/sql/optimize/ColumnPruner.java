@@ -3,7 +3,6 @@ package io.spotline.sql.optimize;
 import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Plan;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -18,10 +17,7 @@ final class ColumnPruner {
         if (isRedundant(pruned, required)) {
             return pruneColumns(pruned.getInputs().getFirst(), required);
         }
-        Set<Column> used = new HashSet<>(pruned.findUsedColumns());
-        if (pruned.passesColumns()) {
-            used.addAll(required);
-        }
+        Set<Column> used = pruned.findInputColumns(required);
         return mergeProjections(pruned.mapInputs(input -> pruneColumns(input, used)));
     }
 

@@ -1,6 +1,7 @@
 package io.spotline.sql.optimize;
 
 import io.spotline.sql.plan.Assignment;
+import io.spotline.sql.plan.Call;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
 import io.spotline.sql.plan.Literal;
@@ -8,6 +9,7 @@ import io.spotline.sql.plan.Operation;
 import io.spotline.sql.plan.Operator;
 import io.spotline.sql.plan.Plan;
 import io.spotline.sql.plan.Table;
+import io.spotline.sql.runtime.LikePattern;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -19,22 +21,42 @@ public final class Estimator {
     private static final double DEFAULT_SELECTIVITY = 0.25;
     private static final double EQUALITY_SELECTIVITY = 0.05;
     private static final double ELEMENTS_PER_LIST = 5;
-    private static final double MAX_BROADCAST_ROW_COUNT = 1_000_000;
-    // A table of this size is broadcast even to fewer rows.
-    private static final double SMALL_ROW_COUNT = 10_000;
+    private static final double PATTERN_SELECTIVITY = 0.1;
+    // HAVING usually asks for the unusual groups.
+    private static final double COMPUTED_BOUND_SELECTIVITY = 0.1;
+    private static final double MAX_BROADCAST_ROW_COUNT = 4_000_000;
+    // One thread builds a table of this size in the time that a shuffle's stages take to start.
+    private static final double SMALL_ROW_COUNT = 400_000;
+    // A row of the table takes as long on that thread as shuffling this many on all slots.
+    private static final double SHUFFLED_ROWS_PER_TABLE_ROW = 16;
 
     /**
      * The values of a column in its table, before any filter.
      *
      * @param distinctCount the table's row count, if unknown
      * @param min NaN if unknown
+     * @param keptShare of the distinct values, by key filters
      */
     record Domain(
             double distinctCount,
             boolean isCountKnown,
             double tableRowCount,
             double min,
-            double max) {}
+            double max,
+            double keptShare) {
+        Domain(
+                double distinctCount,
+                boolean isCountKnown,
+                double tableRowCount,
+                double min,
+                double max) {
+            this(distinctCount, isCountKnown, tableRowCount, min, max, 1);
+        }
+
+        Domain withKeptShare(double share) {
+            return new Domain(distinctCount, isCountKnown, tableRowCount, min, max, share);
+        }
+    }
 
     record Estimate(double rowCount, Map<Column, Domain> domains) {
         Estimate {
@@ -56,7 +78,8 @@ public final class Estimator {
                             false,
                             domain.tableRowCount,
                             Double.NaN,
-                            Double.NaN);
+                            Double.NaN,
+                            domain.keptShare);
         }
     }
 
@@ -72,10 +95,40 @@ public final class Estimator {
         return join.kind() != Plan.JoinKind.FULL
                 && (JoinCondition.analyzeJoin(join).keys().isEmpty()
                         || rightCount
-                                <= Math.clamp(
-                                        estimateRowCount(join.left()),
-                                        SMALL_ROW_COUNT,
+                                <= Math.min(
+                                        SMALL_ROW_COUNT
+                                                + estimateRowCount(join.left())
+                                                        / SHUFFLED_ROWS_PER_TABLE_ROW,
                                         MAX_BROADCAST_ROW_COUNT));
+    }
+
+    /** Returns the share of the left rows that a semi join keeps; 1 for another join. */
+    double estimateKeptShare(Plan.Join join) {
+        return join.kind() != Plan.JoinKind.SEMI
+                ? 1
+                : JoinCondition.analyzeJoin(join).keys().stream()
+                        .mapToDouble(
+                                key ->
+                                        estimateKeptShare(
+                                                join.left(), key.left(), join.right(), key.right()))
+                        .min()
+                        .orElse(1);
+    }
+
+    /**
+     * Returns the share of {@code target}'s unfiltered {@code value}s that are a {@code key} of
+     * {@code source}.
+     */
+    double estimateKeptShare(Plan target, Expression value, Plan source, Expression key) {
+        Estimate keys = getEstimate(source);
+        Domain domain = keys.getDomain(key);
+        double keyCount = Math.min(keys.rowCount, domain.distinctCount * domain.keptShare);
+        return Math.min(
+                1,
+                keyCount
+                        / Math.min(
+                                domain.distinctCount,
+                                getEstimate(target).getDomain(value).distinctCount));
     }
 
     Estimate getEstimate(Plan plan) {
@@ -91,6 +144,22 @@ public final class Estimator {
         List<Estimate> inputs = plan.getInputs().stream().map(this::getEstimate).toList();
         return switch (plan) {
             case Plan.Scan scan -> estimateScan(scan);
+            case Plan.KeyFilter filter -> {
+                Estimate input = inputs.getFirst();
+                Domain domain = input.getDomain(filter.column());
+                // The filters of one column usually derive from each other.
+                double share =
+                        Math.min(
+                                domain.keptShare,
+                                estimateKeptShare(
+                                        filter.input(),
+                                        filter.column(),
+                                        filter.source(),
+                                        filter.key()));
+                Map<Column, Domain> domains = new HashMap<>(input.domains);
+                domains.put(filter.column(), domain.withKeptShare(share));
+                yield new Estimate(input.rowCount * share / domain.keptShare, domains);
+            }
             case Plan.Range range -> new Estimate((double) range.count(), Map.of());
             case Plan.Filter filter -> {
                 Estimate result =
@@ -107,9 +176,10 @@ public final class Estimator {
                             mapDomains(project.assignments(), inputs.getFirst()));
             case Plan.Aggregate aggregate -> {
                 Estimate input = inputs.getFirst();
+                List<Expression> keys = Assignment.listValues(aggregate.keys());
                 double groupCount =
-                        countCombinations(
-                                Assignment.listValues(aggregate.keys()), input, Double.MAX_VALUE);
+                        countCombinations(keys, input, Double.MAX_VALUE)
+                                * computeKeptShare(keys, input);
                 yield new Estimate(
                         Math.min(groupCount, input.rowCount), mapDomains(aggregate.keys(), input));
             }
@@ -176,6 +246,12 @@ public final class Estimator {
         return count;
     }
 
+    private static double computeKeptShare(List<Expression> values, Estimate input) {
+        return values.stream()
+                .mapToDouble(value -> input.getDomain(value).keptShare)
+                .reduce(1, (a, b) -> a * b);
+    }
+
     private static Estimate estimateJoin(Plan.Join join, Estimate left, Estimate right) {
         Map<Column, Domain> domains = new HashMap<>(left.domains);
         domains.putAll(right.domains);
@@ -194,14 +270,15 @@ public final class Estimator {
 
     /** The side with fewer distinct keys is taken for the one that the other refers to. */
     static double countMatches(JoinCondition condition, Estimate left, Estimate right) {
+        List<Expression> leftKeys =
+                condition.keys().stream().map(JoinCondition.Term::left).toList();
+        List<Expression> rightKeys =
+                condition.keys().stream().map(JoinCondition.Term::right).toList();
         double keyCount =
-                Math.min(
-                        countKeys(
-                                condition.keys().stream().map(JoinCondition.Term::left).toList(),
-                                left),
-                        countKeys(
-                                condition.keys().stream().map(JoinCondition.Term::right).toList(),
-                                right));
+                Math.min(countKeys(leftKeys, left), countKeys(rightKeys, right))
+                        * Math.min(
+                                computeKeptShare(leftKeys, left),
+                                computeKeptShare(rightKeys, right));
         double count =
                 left.rowCount
                         * right.rowCount
@@ -220,7 +297,10 @@ public final class Estimator {
     /** Narrows the bounds in {@code input}, so that the two ends of a range are not independent. */
     private static double estimateSelectivity(Expression condition, Estimate input) {
         if (!(condition instanceof Operation(Operator operator, List<Expression> operands, _))) {
-            return DEFAULT_SELECTIVITY;
+            return condition instanceof Call call
+                            && call.isMethodOf(LikePattern.class, "matchesPattern")
+                    ? PATTERN_SELECTIVITY
+                    : DEFAULT_SELECTIVITY;
         }
         Domain domain = input.getDomain(operands.getFirst());
         double equalShare = domain.isCountKnown ? 1 / domain.distinctCount : EQUALITY_SELECTIVITY;
@@ -248,7 +328,12 @@ public final class Estimator {
                 if (!(operands.getFirst() instanceof Column column
                         && operands.getLast() instanceof Literal(Number bound, _)
                         && domain.min <= domain.max)) {
-                    yield 2 * DEFAULT_SELECTIVITY;
+                    boolean isComputed =
+                            operands.getFirst().findColumns().stream()
+                                    .noneMatch(input.domains::containsKey);
+                    yield isComputed && operands.getLast() instanceof Literal
+                            ? COMPUTED_BOUND_SELECTIVITY
+                            : 2 * DEFAULT_SELECTIVITY;
                 }
                 boolean isUpper = operator == Operator.LESS || operator == Operator.LESS_OR_EQUAL;
                 double limit = Math.clamp(bound.doubleValue(), domain.min, domain.max);
@@ -258,7 +343,8 @@ public final class Estimator {
                                 domain.isCountKnown,
                                 domain.tableRowCount,
                                 isUpper ? domain.min : limit,
-                                isUpper ? limit : domain.max);
+                                isUpper ? limit : domain.max,
+                                domain.keptShare);
                 input.domains.put(column, narrowed);
                 yield (narrowed.max - narrowed.min + 1) / (domain.max - domain.min + 1);
             }

@@ -1,5 +1,6 @@
 package io.spotline.sql.optimize;
 
+import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Output;
 import io.spotline.sql.plan.Plan;
 import io.spotline.sql.plan.Sharing;
@@ -11,14 +12,28 @@ public final class Optimizer {
     private Optimizer() {}
 
     public static List<Output> optimizeOutputs(List<Output> outputs) {
-        return Sharing.inlineSingleUses(outputs).stream().map(Optimizer::optimizeOutput).toList();
+        List<Output> rewritten =
+                Sharing.inlineSingleUses(outputs).stream().map(Optimizer::rewriteOutput).toList();
+        CommonSubplans subplans = new CommonSubplans();
+        rewritten.forEach(output -> subplans.countUses(output.plan()));
+        KeyFilterPlanner keyFilters = new KeyFilterPlanner();
+        return rewritten.stream()
+                .map(
+                        output ->
+                                output.withPlan(
+                                        keyFilters.addFilters(
+                                                subplans.shareAggregates(output.plan()),
+                                                Set.copyOf(output.columns()))))
+                .toList();
     }
 
-    private static Output optimizeOutput(Output output) {
+    private static Output rewriteOutput(Output output) {
+        Set<Column> columns = Set.copyOf(output.columns());
         Plan plan = FilterPushdown.pushFilters(output.plan(), List.of());
-        plan = ColumnPruner.pruneColumns(plan, Set.copyOf(output.columns()));
-        plan = new JoinOrderer().orderJoins(plan);
+        plan = ColumnPruner.pruneColumns(plan, columns);
+        plan = ValueNarrower.narrowValues(plan);
+        plan = new JoinOrderer().orderJoins(plan, columns);
         plan = JoinRewriter.rewriteJoins(plan);
-        return output.withPlan(ColumnPruner.pruneColumns(plan, Set.copyOf(output.columns())));
+        return output.withPlan(ColumnPruner.pruneColumns(plan, columns));
     }
 }

@@ -56,10 +56,19 @@ public final class PlanPrinter {
                         .collect(Collectors.joining());
     }
 
-    public String describeNode(Plan plan) {
+    /** Returns the description of a key filter's scan, and otherwise that of the node. */
+    public String describeStage(Plan plan) {
+        return plan instanceof Plan.KeyFilter filter
+                ? describeStage(filter.input())
+                : describeNode(plan);
+    }
+
+    private String describeNode(Plan plan) {
         return switch (plan) {
             case Plan.Scan scan ->
                     "read " + scan.table().glob() + ": " + formatExpressions(scan.columns());
+            case Plan.KeyFilter filter ->
+                    "key filter " + filter.column() + " in " + formatExpression(filter.key());
             case Plan.Range range -> "range " + range.count();
             case Plan.Filter filter -> "filter " + formatExpression(filter.condition());
             case Plan.Project project ->

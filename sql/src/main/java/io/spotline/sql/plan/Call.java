@@ -1,5 +1,6 @@
 package io.spotline.sql.plan;
 
+import io.spotline.sql.runtime.Integers;
 import java.lang.reflect.Method;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,5 +43,14 @@ public record Call(Method method, List<Expression> operands, SqlType type) imple
     public boolean mayReturnNull() {
         return !method.getReturnType().isPrimitive()
                 && method.getAnnotatedReturnType().isAnnotationPresent(Nullable.class);
+    }
+
+    public boolean isMethodOf(Class<?> owner, String name) {
+        return method.getDeclaringClass() == owner && method.getName().equals(name);
+    }
+
+    /** Returns whether the call only gives an int or a long another type. */
+    public boolean isIntegerWidening() {
+        return isMethodOf(Integers.class, "toLong");
     }
 }

@@ -59,6 +59,15 @@ public sealed interface Plan {
         return columns;
     }
 
+    /** Returns the columns that the inputs must supply, if the parent needs {@code required}. */
+    default Set<Column> findInputColumns(Set<Column> required) {
+        Set<Column> columns = findUsedColumns();
+        if (passesColumns()) {
+            columns.addAll(required);
+        }
+        return columns;
+    }
+
     /** Returns the columns that the plan needs from an enclosing query. */
     default Set<Column> findFreeColumns() {
         Set<Column> columns = findUsedColumns();
@@ -96,6 +105,24 @@ public sealed interface Plan {
         @Override
         public Plan transformNode(UnaryOperator<Plan> mapInput, UnaryOperator<Expression> map) {
             return this;
+        }
+    }
+
+    /**
+     * Drops most rows whose {@code column} is no {@code key} of {@code source}, which a join above
+     * has as an input.
+     *
+     * @param input a scan of Parquet files, or another key filter
+     */
+    record KeyFilter(Plan input, Column column, Shared source, Expression key) implements Plan {
+        @Override
+        public List<Column> getColumns() {
+            return input.getColumns();
+        }
+
+        @Override
+        public Plan transformNode(UnaryOperator<Plan> mapInput, UnaryOperator<Expression> map) {
+            return new KeyFilter(mapInput.apply(input), column, source, key);
         }
     }
 

@@ -62,6 +62,9 @@ public final class Simplifier {
         if (call.operands().stream().anyMatch(Literal::isNull)) {
             return Literal.createNull(call.type());
         }
+        if (call.isIntegerWidening() && call.operands().getFirst().type().equals(call.type())) {
+            return call.operands().getFirst();
+        }
         Class<?> type = call.type().getJavaType();
         if ((type.isPrimitive() || type == String.class || type == BigDecimal.class)
                 && isConstant(call)) {

@@ -26,7 +26,8 @@ public record Table(String glob, Format format, List<StoredColumn> columns, doub
      * A column as the format reads it.
      *
      * @param distinctCount an estimate, if the files allow one
-     * @param min of the values in generated code, if those are integers
+     * @param min an estimate for the values in generated code, if those are integers
+     * @param magnitude a certain bound of their absolute values
      */
     public record StoredColumn(
             String name,
@@ -34,12 +35,14 @@ public record Table(String glob, Format format, List<StoredColumn> columns, doub
             boolean isNullable,
             OptionalDouble distinctCount,
             OptionalDouble min,
-            OptionalDouble max) {
+            OptionalDouble max,
+            OptionalDouble magnitude) {
         public StoredColumn(String name, SqlType type, boolean isNullable) {
             this(
                     name,
                     type,
                     isNullable,
+                    OptionalDouble.empty(),
                     OptionalDouble.empty(),
                     OptionalDouble.empty(),
                     OptionalDouble.empty());

@@ -51,6 +51,12 @@ public final class Decimals {
         return value;
     }
 
+    /** Shifts the unscaled value of {@code high} left by {@code bitCount}, and adds {@code low}. */
+    public static BigDecimal appendLimb(BigDecimal high, long low, int bitCount) {
+        return high.multiply(BigDecimal.valueOf(1L << bitCount))
+                .add(BigDecimal.valueOf(low, high.scale()));
+    }
+
     public static long toUnscaled(BigDecimal value) {
         try {
             return value.scaleByPowerOfTen(value.scale()).longValueExact();

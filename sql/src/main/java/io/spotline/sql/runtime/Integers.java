@@ -68,6 +68,10 @@ public final class Integers {
         return left | right;
     }
 
+    public static long shiftRight(long value, int bitCount) {
+        return value >> bitCount;
+    }
+
     public static long toLong(int value) {
         return value;
     }

@@ -6,26 +6,43 @@ import io.spotline.api.KeyedDataset;
 import io.spotline.api.OutputOptions;
 import io.spotline.api.ParquetOptions;
 import io.spotline.api.Pipeline;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a generated job that are more than one call of the API. */
 public final class Steps {
     private Steps() {}
 
-    /** {@code ranges} has a component's name, its least and its greatest value for each range. */
     public static Dataset<Record> readParquet(
-            Pipeline pipeline, String glob, Class<Record> type, Object[] ranges) {
-        ParquetOptions options = ParquetOptions.DEFAULT.withMissingColumns();
-        for (int index = 0; index < ranges.length; index += 3) {
-            options =
-                    options.withRange((String) ranges[index], ranges[index + 1], ranges[index + 2]);
-        }
-        return pipeline.readParquet(glob, type, options);
+            Pipeline pipeline, String glob, Class<Record> type, Object[] conditions) {
+        return pipeline.readParquet(
+                glob,
+                type,
+                new ParquetOptions(
+                        Arrays.stream(conditions)
+                                .map(ParquetOptions.Condition.class::cast)
+                                .toList(),
+                        /* allowsMissingColumns= */ true));
+    }
+
+    public static ParquetOptions.Condition selectRange(
+            String componentName, Object min, Object max) {
+        return new ParquetOptions.Range(componentName, min, max);
+    }
+
+    public static ParquetOptions.Condition selectValues(String componentName, Object[] values) {
+        return new ParquetOptions.Values(componentName, List.of(values));
+    }
+
+    public static ParquetOptions.Condition selectKeys(
+            String componentName, Dataset<Object> rows, ToLongFunction<Object> getKey) {
+        return new ParquetOptions.Keys<>(componentName, rows, getKey);
     }
 
     public static Dataset<Record> readCsv(

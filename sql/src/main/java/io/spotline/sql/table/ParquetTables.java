@@ -196,8 +196,23 @@ final class ParquetTables {
         boolean isNullable =
                 summaries.size() < footers.size()
                         || summaries.stream().anyMatch(ParquetFile.ColumnSummary::mayHaveNulls);
+        // The bounds of another type, or of a timestamp, can have another unit.
+        boolean hasMagnitude =
+                min.isPresent()
+                        && max.isPresent()
+                        && field.type().isNumeric()
+                        && footers.stream().allMatch(footer -> footer.fields.contains(field))
+                        && summaries.stream().allMatch(ParquetFile.ColumnSummary::hasAllBounds);
         return new Table.StoredColumn(
-                field.name(), finishType(field.type()), isNullable, distinctCount, min, max);
+                field.name(),
+                finishType(field.type()),
+                isNullable,
+                distinctCount,
+                min,
+                max,
+                hasMagnitude
+                        ? OptionalDouble.of(Math.max(-min.getAsDouble(), max.getAsDouble()))
+                        : OptionalDouble.empty());
     }
 
     private static void addPartitionColumns(InputFiles files, List<Table.StoredColumn> stored) {
