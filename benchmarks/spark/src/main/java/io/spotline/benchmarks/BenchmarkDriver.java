@@ -20,8 +20,9 @@ import org.apache.spark.sql.classic.SparkSession;
 /**
  * Prints STARTED once all executors have registered, then runs one job per line of standard input.
  * A line has the tab-separated fields workload, input URI, output URI and a parameter: the
- * checkpoint URI or nothing for {@code nightly}, otherwise the row count. Each job prints STAGE
- * lines, FINISHED when its output is committed, and RESULT with its metrics and digests as JSON.
+ * checkpoint URI or nothing for {@code nightly}, otherwise the row count. The input of {@code sql}
+ * is a script. Each job prints STAGE lines, FINISHED when its output is committed, and RESULT with
+ * its metrics and digests as JSON.
  */
 public final class BenchmarkDriver {
     private BenchmarkDriver() {}
@@ -59,6 +60,8 @@ public final class BenchmarkDriver {
         if (workload.equals("nightly")) {
             new NightlyPipeline(spark, inputUri, outputUri, parameter.isEmpty() ? null : parameter)
                     .runStages();
+        } else if (workload.equals("sql")) {
+            SqlScripts.runScript(spark, inputUri, outputUri);
         } else {
             new SuiteJobs(spark, inputUri, outputUri)
                     .runWorkload(workload, Long.parseLong(parameter));
