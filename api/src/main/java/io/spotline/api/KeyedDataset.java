@@ -39,7 +39,10 @@ public interface KeyedDataset<K, T> {
     <O> KeyedDataset<K, T> orderValuesBy(
             Class<O> orderType, Function<? super T, ? extends O> getOrder);
 
-    /** Returns the records, read from the shuffle that the keyed operators of this instance use. */
+    /**
+     * Returns the records, read from the shuffle that the keyed operators of this instance use. If
+     * they only enter another shuffle, they are read on the workers that wrote them.
+     */
     Dataset<T> getValues();
 
     /** Emits one result for each pair of records with equal keys. */

@@ -38,6 +38,15 @@ class RunsTest {
                                 .sample(0.5, 1)
                                 .mapWithIndex(
                                         Row.class, (index, row) -> new Row(index, row.value))),
+        LOCAL_READER(
+                RUN_BOUNDARIES_ANY,
+                rows -> {
+                    KeyedDataset<Long, Row> keyed = groupRows(rows).keyByLong(Row::key);
+                    keyed.reduceByKey(RunsTest::addRows).writeText("sums", Row::toString);
+                    return groupRows(
+                            keyed.getValues()
+                                    .map(Row.class, row -> new Row(row.key % 7, row.value)));
+                }),
         SORTED_READER(RUN_BOUNDARIES_ANY, rows -> groupRows(groupRows(rows))),
         FLOATING_POINT_SUM(RUN_BOUNDARIES_STEPS, rows -> sumRows(groupRows(rows))),
         // Distinct keys make the combiner bypass its table, which a step resets.

@@ -40,6 +40,9 @@ final class Planner {
     // Earlier plans have no shared combiners or join filters, and divide only a join's left side.
     private static final int MIN_OPTIMIZED_PLAN_VERSION = 3;
 
+    // Earlier plans read every getValues() by buckets, which gives its records another order.
+    private static final int MIN_LOCAL_VALUES_PLAN_VERSION = 5;
+
     private static final class NodePlan {
         final List<Node> consumers = new ArrayList<>();
         final List<Summaries.Definition<Object>> summaries = new ArrayList<>();
@@ -48,6 +51,8 @@ final class Planner {
         // The stage whose output holds the node's records or, for a shuffle, its entries.
         int stageIndex = -1;
         boolean isCombined;
+        // Whether every path from the node leads through stateless operators into a shuffle.
+        boolean isOnlyReshuffled;
         // For an aggregation whose shuffle has a shared combiner, its reader.
         @Nullable StageReader<?> sharedCombinerReader;
         // For the right shuffle of a join, the stage whose output is its JoinFilter.
@@ -61,10 +66,12 @@ final class Planner {
 
     private final @Nullable LookupPlanner lookups;
     private final boolean isOptimized;
+    private final boolean allowsLocalValues;
     private final KeyReuse keyReuse;
 
     private Planner(List<Node> nodes, OptionalLong broadcastLimitBytes, int planVersion) {
         isOptimized = planVersion >= MIN_OPTIMIZED_PLAN_VERSION;
+        allowsLocalValues = planVersion >= MIN_LOCAL_VALUES_PLAN_VERSION;
         lookups =
                 broadcastLimitBytes.isEmpty()
                         ? null
@@ -73,6 +80,9 @@ final class Planner {
         for (Node node : nodes.reversed()) {
             if (leadsToOutput(node)) {
                 node.parents.forEach(parent -> getPlan(parent).consumers.add(node));
+                getPlan(node).isOnlyReshuffled =
+                        getPlan(node).consumers.stream()
+                                .allMatch(consumer -> isReshuffling(consumer, node));
             }
         }
         keyReuse =
@@ -95,6 +105,14 @@ final class Planner {
 
     private boolean leadsToOutput(Node node) {
         return node.operation.isTerminal() || !getPlan(node).consumers.isEmpty();
+    }
+
+    private boolean isReshuffling(Node consumer, Node dataset) {
+        return consumer.operation instanceof Operation.Shuffle
+                || (consumer.operation instanceof Operation.Narrow narrow
+                        && narrow.state() == Operation.State.NONE
+                        && consumer.parents.lastIndexOf(dataset) == 0
+                        && getPlan(consumer).isOnlyReshuffled);
     }
 
     private void planNode(Node node) {
@@ -481,7 +499,9 @@ final class Planner {
                         stage.fuseProducer(
                                 continueStage(shuffle.parents.getFirst()), shuffle, index));
             } else if (node.operation instanceof Operation.Values) {
-                stage.addInput(plan.stageIndex, INPUT_KIND_SHUFFLE);
+                stage.addInput(
+                        plan.stageIndex,
+                        canReadLocally(node) ? INPUT_KIND_NARROW : INPUT_KIND_SHUFFLE);
             } else {
                 stage.addKeyedInput(
                         plan.sortedStageIndex >= 0 && keyReuse.canReadSortedShuffle(node)
@@ -491,6 +511,20 @@ final class Planner {
             }
         }
         return stage;
+    }
+
+    /**
+     * Returns whether each task of {@code values} can read one file of the shuffle, on its holder,
+     * instead of its buckets of all files. That requires that no operator observes the partitions,
+     * and that the shuffle exists for a keyed operator, not to spread the records.
+     */
+    private boolean canReadLocally(Node values) {
+        Node shuffle = values.parents.getFirst();
+        return allowsLocalValues
+                && getPlan(values).isOnlyReshuffled
+                && getShuffleKey(shuffle).valueOrder() == null
+                && getPlan(shuffle).consumers.stream()
+                        .anyMatch(other -> !(other.operation instanceof Operation.Values));
     }
 
     /** Returns a stage whose records so far are those of the dataset {@code node}. */

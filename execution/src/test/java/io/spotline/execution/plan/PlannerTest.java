@@ -62,6 +62,39 @@ class PlannerTest {
     }
 
     @Test
+    void readsValuesLocallyOnlyIfNoOperatorObservesTheirPartitions() throws Exception {
+        StageGraph graph =
+                planJob(
+                        pipeline -> {
+                            KeyedDataset<Long, Long> keyed =
+                                    pipeline.range(9).keyByLong(number -> number);
+                            keyed.reduceByKey(Long::sum).writeTsv("sums");
+                            keyed.getValues()
+                                    .filter(number -> number > 1)
+                                    .distinct()
+                                    .writeTsv("local");
+                            keyed.getValues().sample(0.5, 1).distinct().writeTsv("sampled");
+                            pipeline.range(9)
+                                    .keyByLong(number -> number)
+                                    .getValues()
+                                    .distinct()
+                                    .writeTsv("spread");
+                        });
+
+        assertThat(graph.getStagesList().stream().map(PlannerTest::describeStage))
+                .containsExactly(
+                        "[] SHUFFLED",
+                        "[SHUFFLE 0] SINK",
+                        "[NARROW 0] SHUFFLED",
+                        "[SHUFFLE 2] SINK",
+                        "[SHUFFLE 0] SHUFFLED",
+                        "[SHUFFLE 4] SINK",
+                        "[] SHUFFLED",
+                        "[SHUFFLE 6] SHUFFLED",
+                        "[SHUFFLE 7] SINK");
+    }
+
+    @Test
     void marksTheDefaultsThatTheLeaderAdaptsOrReports() throws Exception {
         Command command = Command.create("cat");
         StageGraph graph =

@@ -175,10 +175,14 @@ public final class LocationPublisher implements JobListener {
 
     /**
      * While a striped stage is being rebuilt, its files are announced together at the end. Each
-     * delta would otherwise cause a request of every waiting reader.
+     * delta would otherwise cause a request of every waiting reader. Readers over narrow edges have
+     * only some files rebuilt.
      */
     private static List<Partition> takeChangedRows(StageRun stage, Subscription subscription) {
-        boolean isRebuilding = stage.copies.grid != null && !stage.lineage.missingIndexes.isEmpty();
+        boolean isRebuilding =
+                stage.copies.grid != null
+                        && stage.lineage.hasWideDemand()
+                        && !stage.lineage.missingIndexes.isEmpty();
         if (!isRebuilding) {
             subscription.changedPartitions.addAll(subscription.withheldPartitions);
         }

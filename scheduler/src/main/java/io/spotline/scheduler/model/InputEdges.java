@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,9 @@ public final class InputEdges {
 
     /** The partitions of all narrow edges in order, of which each task reads one range. */
     private List<Partition> narrowPartitions = List.of();
+
+    /** The index there of each producer task's first partition or run, followed by the size. */
+    private int[] narrowStartIndexes = {0};
 
     /** The number of tasks for which {@link Task#demandsInputs} holds. */
     private int demandingTaskCount;
@@ -148,6 +152,13 @@ public final class InputEdges {
         wideEdges.removeIf(edge -> !readsInput(edge.inputIndex));
         narrowPartitions =
                 narrowEdges.stream().flatMap(edge -> edge.producer.partitions.stream()).toList();
+        narrowStartIndexes =
+                IntStream.rangeClosed(0, narrowPartitions.size())
+                        .filter(
+                                index ->
+                                        index == narrowPartitions.size()
+                                                || narrowPartitions.get(index).startsTask())
+                        .toArray();
         meanTaskBytes =
                 Stream.concat(edges.stream(), gatheredEdges.values().stream())
                                 .filter(edge -> !edge.isSideInput)
@@ -205,9 +216,13 @@ public final class InputEdges {
             return List.of();
         }
         int taskCount = stage.layout.getTaskCount();
+        int producerTaskCount = narrowStartIndexes.length - 1;
         return narrowPartitions.subList(
-                StageLayouts.computeBoundary(narrowPartitions.size(), taskCount, task.index),
-                StageLayouts.computeBoundary(narrowPartitions.size(), taskCount, task.index + 1));
+                narrowStartIndexes[
+                        StageLayouts.computeBoundary(producerTaskCount, taskCount, task.index)],
+                narrowStartIndexes[
+                        StageLayouts.computeBoundary(
+                                producerTaskCount, taskCount, task.index + 1)]);
     }
 
     /** Returns the stages of which {@code task} reads at least one partition. */

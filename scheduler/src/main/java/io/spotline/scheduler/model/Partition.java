@@ -153,6 +153,11 @@ public sealed class Partition permits Piece {
         return stage.partitions.get(index) == this;
     }
 
+    /** Returns false for a run that follows another one of its task. */
+    boolean startsTask() {
+        return index == 0 || stage.partitions.get(index - 1).task.index != task.index;
+    }
+
     void renumber(int newIndex) {
         index = newIndex;
     }

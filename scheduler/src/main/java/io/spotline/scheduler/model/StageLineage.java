@@ -30,4 +30,9 @@ public final class StageLineage {
 
     /** Whether the stage yields the disks to the rebuilds of stages that were completed earlier. */
     public boolean yieldsToEarlierStages;
+
+    /** Returns whether a consumer needs every partition. */
+    public boolean hasWideDemand() {
+        return wideDemandCount > 0;
+    }
 }

@@ -117,8 +117,10 @@ final class InputFetcher {
     private double fetchPartitions(
             TaskAttempt attempt, SimulatedStage inputStage, LocationTable table, InputRange range) {
         double maxSeconds = 0;
-        for (int index = range.getFirstPartition(); index < range.getEndPartition(); index++) {
-            SimulatedPartition partition = inputStage.partitions[index];
+        for (int index = inputStage.findFirstRow(range.getFirstPartition());
+                index < inputStage.findFirstRow(range.getEndPartition());
+                index++) {
+            SimulatedPartition partition = inputStage.files[index];
             if (worker.disk.findReplica(partition) != null) {
                 continue;
             }

@@ -21,7 +21,10 @@ final class RandomJobs {
 
     private RandomJobs() {}
 
-    static JobProfile generateJob(SplittableRandom random) {
+    /**
+     * If {@code readsShufflesLocally}, every second stage has narrow edges from shuffled ones too.
+     */
+    static JobProfile generateJob(SplittableRandom random, boolean readsShufflesLocally) {
         int innerStageCount = random.nextInt(1, 10);
         int maxTaskCount = random.nextInt(2, 30);
         double maxTaskSeconds = random.nextDouble(0.2, 10);
@@ -31,7 +34,12 @@ final class RandomJobs {
             int stageIndex = stages.size();
             boolean mustBeSink = stageIndex >= innerStageCount;
             List<StageInput> inputs =
-                    generateInputs(random, stages, List.copyOf(unreadStages), mustBeSink);
+                    generateInputs(
+                            random,
+                            stages,
+                            List.copyOf(unreadStages),
+                            mustBeSink,
+                            readsShufflesLocally && stageIndex % 2 == 1);
             inputs.forEach(input -> unreadStages.remove(input.getStageIndex()));
             OutputKind outputKind;
             if (mustBeSink || random.nextInt(10) == 0) {
@@ -112,7 +120,8 @@ final class RandomJobs {
             SplittableRandom random,
             List<StageProfile> stages,
             List<Integer> unreadStages,
-            boolean mustBeSink) {
+            boolean mustBeSink,
+            boolean isNarrow) {
         List<Integer> readableStages =
                 IntStream.range(0, stages.size())
                         .filter(index -> !stages.get(index).isSink())
@@ -125,11 +134,11 @@ final class RandomJobs {
         if (mustBeSink || random.nextInt(6) > 0) {
             int firstIndex =
                     chooseElement(random, unreadStages.isEmpty() ? readableStages : unreadStages);
-            InputKind kind = chooseMainKind(stages.get(firstIndex));
+            InputKind kind = chooseMainKind(stages.get(firstIndex), isNarrow);
             inputs.add(JobProfile.createInput(firstIndex, kind));
             List<Integer> compatibleStages =
                     readableStages.stream()
-                            .filter(index -> chooseMainKind(stages.get(index)) == kind)
+                            .filter(index -> chooseMainKind(stages.get(index), isNarrow) == kind)
                             .toList();
             while (random.nextInt(3) == 0) {
                 inputs.add(JobProfile.createInput(chooseElement(random, compatibleStages), kind));
@@ -146,8 +155,8 @@ final class RandomJobs {
         return inputs;
     }
 
-    private static InputKind chooseMainKind(StageProfile input) {
-        return input.outputKind() == OutputKind.OUTPUT_KIND_SHUFFLED
+    private static InputKind chooseMainKind(StageProfile input, boolean isNarrow) {
+        return input.outputKind() == OutputKind.OUTPUT_KIND_SHUFFLED && !isNarrow
                 ? InputKind.INPUT_KIND_SHUFFLE
                 : InputKind.INPUT_KIND_NARROW;
     }

@@ -78,7 +78,10 @@ final class RandomSchedule {
             UnaryOperator<FleetProfile> fleetChange) {
         random = new SplittableRandom(seed);
         List<JobProfile> profiles =
-                Stream.generate(() -> RandomJobs.generateJob(random))
+                Stream.generate(
+                                () ->
+                                        RandomJobs.generateJob(
+                                                random, /* readsShufflesLocally= */ seed < 0))
                         .limit(random.nextInt(3) == 0 ? random.nextInt(2, 4) : 1)
                         .toList();
         List<StageProfile> stages =

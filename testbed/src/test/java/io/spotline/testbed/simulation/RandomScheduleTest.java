@@ -52,8 +52,10 @@ class RandomScheduleTest {
             schedule.runSchedule();
             return;
         }
+        int seedCount = Integer.getInteger("spotline.seedCount", DEFAULT_SEED_COUNT);
+        // The jobs of negative seeds also read shuffles over narrow edges.
         List<String> failures =
-                LongStream.range(0, Integer.getInteger("spotline.seedCount", DEFAULT_SEED_COUNT))
+                LongStream.range(-seedCount / 4, seedCount)
                         .parallel()
                         .mapToObj(seed -> findFailure(seed, fleetChange))
                         .flatMap(Optional::stream)
