@@ -29,10 +29,11 @@ public abstract class SerialEmitter<T> implements Emitter<T> {
     /** Whether the bias is revoked, after which all threads take {@link #sharedLock}. */
     private volatile boolean isShared;
 
-    @SuppressWarnings("UnusedVariable") // Accessed through IS_IN_CALL.
+    // The caller writes these two with plain stores and release fences, which are free on x86. C1
+    // would compile an opaque or a release store as a volatile one.
     private boolean isInCall;
 
-    @SuppressWarnings("UnusedVariable") // Accessed through IS_HELD_BY_CALLER.
+    @SuppressWarnings("UnusedVariable") // Read through IS_HELD_BY_CALLER.
     private boolean isHeldByCaller;
 
     SerialEmitter(OperatorContext context) {
@@ -51,13 +52,14 @@ public abstract class SerialEmitter<T> implements Emitter<T> {
             caller = Thread.currentThread();
         }
         hasEmittedInCall = false;
-        IS_IN_CALL.setRelease(this, true);
+        VarHandle.releaseFence();
+        isInCall = true;
     }
 
     /** Call when the job code has returned or thrown. Waits for another thread's current record. */
     @SuppressWarnings("LockNotBeforeTry")
     public final void endCall() {
-        IS_IN_CALL.setOpaque(this, false);
+        isInCall = false;
         if (isShared) {
             sharedLock.lock();
             sharedLock.unlock();
@@ -92,11 +94,11 @@ public abstract class SerialEmitter<T> implements Emitter<T> {
     @SuppressWarnings("ReferenceEquality")
     final boolean acquireLock() {
         if (caller == Thread.currentThread()) {
-            IS_HELD_BY_CALLER.setOpaque(this, true);
+            isHeldByCaller = true;
             if (!isShared && isInCall) {
                 return true;
             }
-            IS_HELD_BY_CALLER.setRelease(this, false);
+            releaseLock(true);
         }
         acquireSharedLock();
         return false;
@@ -104,7 +106,8 @@ public abstract class SerialEmitter<T> implements Emitter<T> {
 
     final void releaseLock(boolean isBiased) {
         if (isBiased) {
-            IS_HELD_BY_CALLER.setRelease(this, false);
+            VarHandle.releaseFence();
+            isHeldByCaller = false;
         } else {
             sharedLock.unlock();
         }

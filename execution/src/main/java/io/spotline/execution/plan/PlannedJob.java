@@ -353,7 +353,7 @@ public final class PlannedJob implements LoadedJob {
                         task,
                         environment,
                         broadcastCache);
-        context.setSpecializer(specialization.selectSpecializer(context));
+        context.setSpecializer(specialization.selectSpecializer(stage, context));
         if (classLoader instanceof ReadProbes.Loader loader) {
             loader.getExternalReads().recordTaskStart();
         }
@@ -366,7 +366,7 @@ public final class PlannedJob implements LoadedJob {
         } finally {
             replaceContextClassLoader(previousLoader);
         }
-        specialization.recordTask(context);
+        specialization.recordTask(stage, context);
         return context;
     }
 

@@ -1,9 +1,12 @@
 package io.spotline.execution.plan;
 
+import io.spotline.execution.capture.OperatorFunctions;
 import io.spotline.execution.task.ClassSpecializer;
 import io.spotline.execution.task.TaskContext;
-import io.spotline.plan.TaskStages;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -14,29 +17,42 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class SpecializationPolicy {
     private final ClassSpecializer specializer = new ClassSpecializer();
-    // By the stage's index in the plan, so the branches of a scatter count together.
-    private final Map<Integer, AtomicLong> recordCountsByStage = new ConcurrentHashMap<>();
+    // Stages with equal classes, such as branches and the rounds of a loop, count together.
+    private final Map<List<Class<?>>, AtomicLong> recordCountsByClasses = new ConcurrentHashMap<>();
 
-    /** Tasks start roughly in the order of their indexes, which gives the stage's progress. */
-    ClassSpecializer selectSpecializer(TaskContext task) {
-        double progress =
-                (task.getPartitionIndex() + 1.0) / task.getTask().getLayout().getTaskCount();
-        double expectedRecordCount = findRecordCount(task).get() / progress;
+    ClassSpecializer selectSpecializer(PlannedStage stage, TaskContext task) {
+        AtomicLong recordCount = findRecordCount(stage);
         long minRecordCount = task.getEnvironment().getMinSpecializedRecordCount();
-        if (expectedRecordCount < minRecordCount) {
+        if (recordCount.get() < minRecordCount * computeProgress(task)) {
             return ClassSpecializer.DISABLED;
         }
         // Once the classes are compiled, they are the faster ones for all later tasks.
-        findRecordCount(task).accumulateAndGet(minRecordCount, Math::max);
+        recordCount.accumulateAndGet(minRecordCount, Math::max);
         return specializer;
     }
 
-    void recordTask(TaskContext task) {
-        findRecordCount(task).addAndGet(task.estimateProcessedRecordCount());
+    void recordTask(PlannedStage stage, TaskContext task) {
+        findRecordCount(stage).addAndGet(task.estimateProcessedRecordCount());
     }
 
-    private AtomicLong findRecordCount(TaskContext task) {
-        return recordCountsByStage.computeIfAbsent(
-                TaskStages.getPlanIndex(task.getTask()), _ -> new AtomicLong());
+    /** Tasks start roughly in the order of their indexes. */
+    private static double computeProgress(TaskContext task) {
+        return (task.getPartitionIndex() + 1.0) / task.getTask().getLayout().getTaskCount();
+    }
+
+    private AtomicLong findRecordCount(PlannedStage stage) {
+        List<Class<?>> classes = new ArrayList<>();
+        for (OperatorFunctions operator : stage.content().operators) {
+            classes.add(operator.recordType());
+            operator.functions().stream()
+                    .filter(Objects::nonNull)
+                    .forEach(
+                            function ->
+                                    classes.add(
+                                            function instanceof Class<?> type
+                                                    ? type
+                                                    : function.getClass()));
+        }
+        return recordCountsByClasses.computeIfAbsent(classes, _ -> new AtomicLong());
     }
 }

@@ -44,27 +44,23 @@ public final class DeepCopiers {
 
     /** Returns a handle from Object to Object: to the copy if that is equivalent. */
     private static MethodHandle createCheckedCopy(DataType dataType) {
-        return MethodHandles.insertArguments(
-                findMethod(
-                        DeepCopiers.class,
-                        "copyIfEquivalent",
-                        Object.class,
-                        MethodHandle.class,
-                        MethodHandle.class,
-                        Object.class),
-                0,
-                createCopy(dataType),
-                createEquality(dataType));
-    }
-
-    static Object copyIfEquivalent(
-            MethodHandle copyValue, MethodHandle hasEqualContent, Object value) throws Throwable {
-        try {
-            Object copy = (Object) copyValue.invokeExact(value);
-            return (boolean) hasEqualContent.invokeExact(value, copy) ? copy : value;
-        } catch (RuntimeException _) {
-            return value;
-        }
+        MethodHandle identity = MethodHandles.identity(Object.class);
+        // These three take the copy and the value.
+        MethodHandle getCopy = MethodHandles.dropArguments(identity, 1, Object.class);
+        MethodHandle getValue = MethodHandles.dropArguments(identity, 0, Object.class);
+        MethodHandle selectResult =
+                MethodHandles.guardWithTest(
+                        MethodHandles.permuteArguments(
+                                createEquality(dataType),
+                                methodType(boolean.class, Object.class, Object.class),
+                                1,
+                                0),
+                        getCopy,
+                        getValue);
+        return MethodHandles.catchException(
+                MethodHandles.foldArguments(selectResult, createCopy(dataType)),
+                RuntimeException.class,
+                MethodHandles.dropArguments(identity, 0, RuntimeException.class));
     }
 
     /** Returns a handle from Object to Object, which accepts null. */
