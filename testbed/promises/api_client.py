@@ -36,6 +36,8 @@ REPORT_FIELDS = (
     "counters",
     "rejected_record_count",
     "retained_until_epoch_seconds",
+    "branch_counts",
+    "cache_misses",
 )
 
 
@@ -53,6 +55,8 @@ def summarize_report(report: Json) -> Json:
         summary["striped_stage_count"] = sum(
             bool(stage.get("stripe_count")) for stage in stages
         )
+    if failures := report.get("failed_branches"):
+        summary["failed_branches"] = [failure["branch_name"] for failure in failures]
     if report["state"] == "failed":
         summary["failure"] = json.dumps(report.get("failure"))[:3000]
     return summary
@@ -114,6 +118,8 @@ class ApiClient:
             if address in self.connections:
                 self.connections.pop(address).close()
         call.end = time.time()
+        if operation == "delete_cache":
+            call.reply = {"name": route.rpartition("/")[2]}
         if call.status >= 400:
             call.code, call.message = reply.get("code", ""), reply.get("message", "")
         elif operation in ("export", "list_retained"):

@@ -16,6 +16,7 @@ from itertools import repeat
 from pathlib import Path
 
 from promises.api_client import TERMINAL_STATES, ApiClient
+from promises.branch_reference import MAX_FAILED_BRANCH_COUNTS
 from promises.configuration import get_configuration, list_baseline_kinds
 from promises.decision_log import decode_decision
 from promises.history import (
@@ -211,6 +212,10 @@ class Clients:
                 "retains_completed": submission.retains_completed,
                 "resumed_job_id": submission.resumed_job_id,
                 "rerun_stages": submission.rerun_stages,
+                "cache_name": submission.cache_name,
+                "max_failed_branch_count": MAX_FAILED_BRANCH_COUNTS.get(
+                    submission.kind, 0
+                ),
             },
         }
         body = json.dumps(request).encode()
@@ -431,9 +436,17 @@ class Clients:
                     file_times[prefix + name] = path.stat().st_ctime
         return file_times
 
+    def list_unfinished_uploads(self) -> list[str]:
+        """Omit those in caches, which the collector aborts only minutes later."""
+        return [
+            path
+            for path in self.store.list_unfinished_uploads()
+            if not path.startswith(f"{STORE_PATH}/caches/")
+        ]
+
     def is_store_clean(self, outputs: list[OutputRead]) -> bool:
         return not (
-            self.store.list_unfinished_uploads() or self.list_temporary_objects(outputs)
+            self.list_unfinished_uploads() or self.list_temporary_objects(outputs)
         )
 
     def download_output(self, output: OutputRead) -> None:
@@ -519,7 +532,7 @@ class Clients:
                 job_logs,
                 cluster_errors,
                 self.list_temporary_objects(outputs),
-                self.store.list_unfinished_uploads(),
+                self.list_unfinished_uploads(),
                 count_hanging_commands() if has_commands else 0,
                 self.read_file_times(),
             )

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
+from promises.branch_reference import SHEETS
 from promises.counting_reference import (
     FAILING_RESUMABLE_JOB_KINDS,
     KEY_OFFSETS,
@@ -56,6 +57,8 @@ class Configuration:
     has_user_faults: bool = False
     # Two clients resume jobs, and all export their outputs.
     has_retention: bool = False
+    # All jobs have branches, and most have a cache.
+    has_branches: bool = False
     # The last worker's, for the whole run: missing_program, wrong_secret or wrong_endpoint.
     misconfiguration: str = ""
     # Faults of `ExtendedFaults`. A repeated name is chosen more often.
@@ -179,6 +182,11 @@ CONFIGURATIONS = {
     ),
     19: Configuration(fault_names=("all_empty_disks",) * 4),
     20: Configuration(fault_names=("output_damage",) * 6),
+    23: Configuration(
+        baseline_kinds=tuple(kind for kind in SHEETS if kind != "branches_excess"),
+        has_branches=True,
+        fault_names=("worker_kill", "coordinator_kill", "cache_step_fault"),
+    ),
 }
 
 
@@ -210,6 +218,11 @@ def get_configuration(seed: int) -> Configuration:
     if configuration.has_retention and seed % 1000 >= 500:
         return replace(
             configuration, fault_names=configuration.fault_names + ("clock_step",) * 4
+        )
+    if configuration.has_branches:
+        names = [(), ("cache_damage",) * 4, ("all_empty_disks",), ("recovery",)]
+        return replace(
+            configuration, fault_names=configuration.fault_names + names[seed % 4]
         )
     if configuration.has_user_faults:
         misconfigurations = ("", "missing_program", "", "wrong_secret", "")
@@ -245,4 +258,5 @@ def list_job_kinds(configuration: Configuration) -> set[str]:
         *configuration.slow_job_kinds,
         *(FAILING_JOB_KINDS if configuration.has_user_faults else ()),
         *(FAILING_RESUMABLE_JOB_KINDS if configuration.has_retention else ()),
+        *(SHEETS if configuration.has_branches else ()),
     }

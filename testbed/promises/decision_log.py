@@ -15,6 +15,7 @@ RECORD_KINDS = {
     8: "released",
     11: "commit",
     12: "ended",
+    800: "branch_failed",
 }
 
 
@@ -93,7 +94,12 @@ def decode_commit(body: Message) -> Json:
 def decode_record(kind: str, body: Message) -> Json:
     match kind:
         case "submitted":
-            return {"key": body.get_bytes(4).decode()}
+            return {
+                "key": body.get_bytes(4).decode(),
+                "cache_generation": body.get_message(800).integers[3],
+            }
+        case "branch_failed":
+            return {"name": body.get_message(2).get_bytes(800).decode()}
         case "stage_completed":
             return {
                 "stage": body.integers[1],
@@ -151,6 +157,15 @@ def decode_decision(number: int, content: bytes) -> Decision:
         records = []
         for state_record in changes.strings[2]:
             record = Message(state_record).get_message(2)
+            records += [
+                {
+                    "job_id": "",
+                    "kind": "cache_deleted",
+                    "name": deletion.get_bytes(1).decode(),
+                    "generation": deletion.integers[2],
+                }
+                for deletion in map(Message, Message(state_record).strings[800])
+            ]
             for field_number in RECORD_KINDS.keys() & record.strings.keys():
                 kind = RECORD_KINDS[field_number]
                 body = record.get_message(field_number)

@@ -28,7 +28,13 @@ EXPORT_STEPS = [
     *[("PUT", f"^{EXPORT_PREFIX}", 8)] * 2,
     ("PUT", f"^{EXPORT_PREFIX}.*/_(manifest|SUCCESS)", 1),
 ]
-PART_FILE = re.compile(r"/_parts/[0-9a-f]{16}/[^/]+/[0-9a-f]{16}/")
+CACHES = "^cluster/state/caches/"
+CACHE_STEPS = [
+    *[("PUT", f"{CACHES}.*/{name}/", 3) for name in ("uses", "data", "entries")],
+    ("GET", f"{CACHES}.*/entries/", 3),
+    ("DELETE", CACHES, 0),
+]
+PART_FILE = re.compile(r"/_parts/[0-9a-f]{16}/(?P<output_name>[^/]+)/[0-9a-f]{16}/")
 UPLOAD_TIMEOUT_SECONDS = 12
 TRIGGER_TIMEOUT_SECONDS = 4
 TASK_START_TIMEOUT_SECONDS = 40
@@ -270,8 +276,12 @@ class ExtendedFaults(ClusterFaults):
             ]
             if not paths:
                 raise ResourceBusyError
+            output_names = {
+                name for path in paths for name in PART_FILE.findall(str(path))
+            }
+            targets = [match[1], *sorted(output_names)]
             self.recorder.record_event(
-                Fault("output_damage", time.time(), [match[1]], len(paths))
+                Fault("output_damage", time.time(), targets, len(paths))
             )
             for path in paths:
                 action = self.generator.choice(["corrupt", "corrupt", "delete", "move"])
@@ -282,6 +292,23 @@ class ExtendedFaults(ClusterFaults):
                         path.unlink()
                     else:
                         path.replace(self.generator.choice(paths))
+
+    def inject_cache_damage(self) -> None:
+        directory = self.store_node.data_directory
+        paths = self.choose_files(directory / "cluster/state/caches")
+        if not paths:
+            raise ResourceBusyError
+        targets = [str(path.relative_to(directory)) for path in paths]
+        self.recorder.record_event(Fault("cache_damage", time.time(), targets))
+        for path in paths:
+            if self.generator.random() < 0.3:
+                path.unlink(missing_ok=True)
+            else:
+                self.corrupt_file(path)
+        self.inject_worker_kill()
+
+    def inject_cache_step_fault(self) -> None:
+        self.interrupt_leader(CACHE_STEPS, 6)
 
     def inject_export_step_fault(self) -> None:
         self.interrupt_leader(EXPORT_STEPS, UPLOAD_TIMEOUT_SECONDS)

@@ -50,6 +50,7 @@ class Submission:
     rerun_stages: list[str] = field(default_factory=list)
     # The jar's comment, in a job with retention.
     jar_variant: int = 0
+    cache_name: str = ""
 
     def identify_jar(self) -> tuple[bool, int]:
         return self.kind == REVISED_JOB_KIND, self.jar_variant
@@ -69,7 +70,7 @@ class Call:
     code: str = ""
     message: str = ""
     reports: list[Json] = field(default_factory=list)
-    # Only of the operations export and list_retained.
+    # Only of the operations export and list_retained. Of delete_cache, the request's name.
     reply: Json = field(default_factory=dict)
 
 
@@ -103,6 +104,7 @@ class OutputRead:
     files: dict[str, str] = field(default_factory=dict)
     objects: list[str] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
+    failed_branches: list[str] = field(default_factory=list)
 
 
 @dataclass

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promises import network
+from promises.caching_clients import CachingClients
 from promises.clients import STORE_PATH, Clients, Deployment
 from promises.configuration import get_configuration, has_only_coordinator_kills
 from promises.extended_faults import ExtendedFaults
@@ -144,6 +145,8 @@ def run_seed(
             }
         node.start_process()
     clients_type = RetainingClients if configuration.has_retention else Clients
+    if configuration.has_branches:
+        clients_type = CachingClients
     clients = clients_type(seed, workload, deployment, recorder)
     clients.worker_count = sum(node.role == "worker" for node in nodes)
     clients.wait_for_cluster()

@@ -12,6 +12,7 @@ from promises.workload import Workload
 
 SEEDS = (1, 2, 3, 4)
 RETENTION_SEEDS = (15001, 15002, 15003, 15004)
+BRANCH_SEEDS = (23000, 23004, 23008, 23012)
 
 
 class Mutant(NamedTuple):
@@ -53,6 +54,27 @@ MUTANTS = {
         "counters.merge(name, value, Long::max)",
         "coordinator_pause",
         RETENTION_SEEDS,
+    ),
+    "failed_branches": Mutant(
+        "RecordFeed",
+        "|| committed.getRecord().hasBranchFailed()",
+        "",
+        "store_errors",
+        BRANCH_SEEDS,
+    ),
+    "cache_hits": Mutant(
+        "CacheKeys",
+        "hash.putLong(stage.getInputDigest());",
+        "",
+        "coordinator_pause",
+        BRANCH_SEEDS,
+    ),
+    "cache_deletions": Mutant(
+        "LeaderService",
+        "Optional<Long> userId = leader.getCaches().commitDeletion(name);",
+        "Optional<Long> userId = Optional.empty();",
+        "coordinator_pause",
+        BRANCH_SEEDS,
     ),
     "output_bytes": Mutant(
         "InputFetch",

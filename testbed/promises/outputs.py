@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from promises.branch_reference import SHEETS, find_wrong_branch_files
 from promises.counting_reference import COUNTING_JOB_KINDS, find_wrong_files
 from promises.history import OutputRead
 from promises.reference import Outputs, find_wrong_outputs
@@ -62,6 +63,9 @@ class OutputReader:
                     f"the manifest is malformed: {manifest_content[:200]!r}"
                 )
             result.job_id = manifest["jobId"]
+            result.failed_branches = [
+                branch["name"] for branch in manifest.get("failedBranches", [])
+            ]
             for file in manifest["files"]:
                 result.objects.append(file["object"])
                 content = read_file(file["object"])
@@ -97,6 +101,8 @@ class OutputReader:
             return self.errors_by_content[cache_key]
         if kind in COUNTING_JOB_KINDS:
             self.errors_by_content[cache_key] = find_wrong_files(kind, contents)
+        elif kind in SHEETS:
+            self.errors_by_content[cache_key] = find_wrong_branch_files(kind, contents)
         else:
             outputs: Outputs = {}
             for name, content in sorted(contents.items()):

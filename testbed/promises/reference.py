@@ -65,6 +65,9 @@ class Row(NamedTuple):
     value: float
     payload: str
 
+    def format_input_line(self) -> bytes:
+        return f"{self.id}\t{self.key}\t{self.value!r}\t{self.payload}\n".encode()
+
     def format_line(self) -> str:
         return f"{self.id}\t{self.key}\t{zlib.crc32(self.payload.encode())}"
 

@@ -44,10 +44,17 @@ class ExemptionTest(HistoryTestCase):
     def test_excuses_a_rollback_only_after_damage_to_the_own_output(self) -> None:
         self.events.append(ProcessEvent("worker1-1", "start", 14))
         self.events.append(TaskEvent("job", "probe-read", 0, "start", 15, "worker1-1"))
-        for time, job_id in ((14, "another job"), (16, JOB_ID)):
-            damage = Fault("output_damage", time, [job_id])
+        self.stages[1]["output_name"] = "final"
+        self.stages.append({"operator_names": [], "output_name": "unrelated"})
+        for time, targets in (
+            (14, ["another job", "final"]),
+            (16, [JOB_ID, "final"]),
+            (14, [JOB_ID, "unrelated"]),
+        ):
+            damage = Fault("output_damage", time, targets)
             self.assert_violation("no_rollback", "ran on the later", damage)
-        self.assert_no_violation("no_rollback", Fault("output_damage", 14, [JOB_ID]))
+        damage = Fault("output_damage", 14, [JOB_ID, "final"])
+        self.assert_no_violation("no_rollback", damage)
 
     def test_excuses_only_the_corrupt_object_after_its_corruption(self) -> None:
         self.restore.status, self.deletion.end = 404, 15

@@ -10,6 +10,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from promises.branch_reference import SAMPLE_PREFIX, SHEETS, format_sheet
 from promises.history import REVISED_JOB_KIND, Json
 from promises.reference import WIDE_PARTITION_COUNT, generate_rows
 from promises.store_client import REGION, StoreClient
@@ -167,7 +168,13 @@ class Workload:
                     "resumable_failing_mutable": f"s3://{RESUMABLE_INPUT_PATH}",
                     "resumable_fixed_mutable": f"s3://{RESUMABLE_INPUT_PATH}",
                     "wide": f"file://{self.sparse_file}",
+                    **dict.fromkeys(SHEETS, f"s3://{SAMPLE_PREFIX}"),
                 }.get(kind, "s3://input/*")
+                branch_options = (
+                    [f"--arg=sheet={format_sheet(kind)}", "--cache=captured"]
+                    if kind in SHEETS
+                    else []
+                )
                 result = subprocess.run(
                     [
                         self.launcher,
@@ -181,6 +188,7 @@ class Workload:
                         f"--arg=kind={kind}",
                         "--arg=tag=captured",
                         "--arg=delay_millis=0",
+                        *branch_options,
                     ],
                     env=self.create_environment(f"127.0.0.1:{server.server_port}"),
                     capture_output=True,
@@ -199,7 +207,4 @@ class Workload:
 
 
 def format_input_lines() -> list[bytes]:
-    return [
-        f"{row.id}\t{row.key}\t{row.value!r}\t{row.payload}\n".encode()
-        for row in generate_rows()
-    ]
+    return [row.format_input_line() for row in generate_rows()]

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from promises.checks import (
+    branches,
     checkpoints,
     commits,
     jobs,
@@ -38,6 +39,9 @@ CHECKS: dict[str, Callable[[Timeline], Iterator[str]]] = {
     "retention": resumptions.check_retention,
     "exports": results.check_exports,
     "counters": results.check_counters,
+    "failed_branches": branches.check_failed_branches,
+    "cache_hits": branches.check_cache_hits,
+    "cache_deletions": branches.check_cache_deletions,
     "cleanup": reports.check_cleanup,
     "internal_errors": reports.check_internal_errors,
 }

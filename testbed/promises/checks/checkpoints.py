@@ -28,10 +28,12 @@ def list_object_paths(job: Job, record: LoggedRecord) -> list[str]:
 
 
 def list_saved_records(job: Job) -> list[LoggedRecord]:
+    """Include the stages of branches."""
     return [
         record
-        for stage in range(len(job.stages))
-        if (record := job.find_record("saved", stage))
+        for record in job.records
+        if record.fields["kind"] == "saved"
+        and record is job.find_record("saved", record.fields["stage"])
     ]
 
 
@@ -84,6 +86,7 @@ def check_checkpoint_reads(timeline: Timeline) -> Iterator[str]:
             request.operation != "GET_OBJECT"
             or not request.path.startswith(CHECKPOINT_PREFIX)
             or STORE_COPY_MARKER in request.path
+            or "/dependencies/" in request.path
         ):
             continue
         job_id, stage_name, _ = request.path.removeprefix(CHECKPOINT_PREFIX).split("/")
@@ -116,10 +119,13 @@ def check_checkpoint_retention(timeline: Timeline) -> Iterator[str]:
     for job in timeline.jobs:
         for record in list_saved_records(job):
             stage = record.fields["stage"]
-            release_time = max(
-                job.get_earliest_time("released", stage),
-                get_cover_time(job, stage, lambda covering: covering.earliest),
-            )
+            release_time = job.get_earliest_time("released", stage)
+            # The plan does not have the edges to and from the stages of branches.
+            if not job.has_branches():
+                release_time = max(
+                    release_time,
+                    get_cover_time(job, stage, lambda covering: covering.earliest),
+                )
             allowed_time = min(
                 release_time,
                 job.get_earliest_time("ended"),
@@ -195,7 +201,8 @@ def get_corruption_time(timeline: Timeline, job: Job, stage: int) -> float:
             *(
                 fault.time
                 for fault in timeline.select_faults("output_damage")
-                if not job.list_consumers(stage) and fault.targets[0] in job.ids
+                if fault.targets[0] in job.ids
+                and job.stages[stage].get("output_name") in fault.targets[1:]
             ),
             *(
                 get_corruption_time(timeline, job, consumer)

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from promises.api_client import TERMINAL_STATES
+from promises.branch_reference import MAX_FAILED_BRANCH_COUNTS
 from promises.checks.timeline import Job, Timeline
 from promises.counting_reference import FAILING_RESUMABLE_JOB_KINDS
 from promises.history import FAULT_FREE_KEY_PREFIX
@@ -18,6 +19,7 @@ from promises.workload import CHANGED_INPUT_PATH
 EXPECTED_FAILURES = {
     "throwing": "throwing-filter",
     **dict.fromkeys(FAILING_RESUMABLE_JOB_KINDS, "injected failure at id=4242"),
+    "branches_excess": "--max-failed-branches 1",
     "exiting": "crashing-filter",
     "killed": "crashing-filter",
     "salted": "salted-filter",
@@ -165,6 +167,7 @@ def check_failover(timeline: Timeline) -> Iterator[str]:
         if job.submission.kind in (
             "throwing",
             "changed_input",
+            *MAX_FAILED_BRANCH_COUNTS,
             *FAILING_RESUMABLE_JOB_KINDS,
         ):
             continue

@@ -247,7 +247,9 @@ def check_internal_errors(timeline: Timeline) -> Iterator[str]:
         for line in lines:
             if "scheduler" in line.lower() and "Exception" in line:
                 yield f"job={key}: {line[:500]}"
-    if not timeline.select_faults("partition_corruption", "checkpoint_corruption"):
+    if not timeline.select_faults(
+        "partition_corruption", "checkpoint_corruption", "cache_damage"
+    ):
         for job in timeline.jobs:
             if any(name.startswith("corrupt_") for name in job.final_report):
                 yield f"{job} reports corrupt data, although none was corrupted"

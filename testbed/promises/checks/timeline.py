@@ -91,6 +91,9 @@ class Job:
             default=math.inf,
         )
 
+    def has_branches(self) -> bool:
+        return any(stage.get("is_template") for stage in self.stages)
+
     def list_reused_stages(self) -> set[int]:
         return {
             stage
@@ -210,6 +213,9 @@ class Timeline:
         for event in history.select_events(TaskEvent):
             jobs_by_key[event.key].task_events.append(event)
         records = self.list_logged_records()
+        self.cache_deletions = [
+            record for record in records if record.fields["kind"] == "cache_deleted"
+        ]
         for record in records:
             if record.fields["kind"] == "submitted":
                 jobs_by_key[record.fields["key"]].ids.add(record.fields["job_id"])

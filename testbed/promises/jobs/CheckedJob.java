@@ -63,6 +63,10 @@ public final class CheckedJob implements Job {
             CountingJobs.defineResumableJob(pipeline, kind, log);
             return;
         }
+        if (kind.startsWith("branches_")) {
+            BranchJobs.defineJob(pipeline, log);
+            return;
+        }
         String input = pipeline.getArgument("input");
         Dataset<Row> source =
                 kind.equals("wide")

@@ -46,8 +46,13 @@ final class TaskLog {
 
     /** Returns {@code rows} unchanged, after an operator that logs and sleeps per partition. */
     Dataset<Row> addProbe(Dataset<Row> rows, String name) {
+        return addProbe(rows, name, 0);
+    }
+
+    /** Adds {@code firstIndex} to the logged partition indexes, which tells branches apart. */
+    Dataset<Row> addProbe(Dataset<Row> rows, String name, int firstIndex) {
         String operatorName = "probe-" + name;
-        return rows.mapPartitions(Row.class, index -> createProbe(operatorName, index))
+        return rows.mapPartitions(Row.class, index -> createProbe(operatorName, firstIndex + index))
                 .named(operatorName);
     }
 
