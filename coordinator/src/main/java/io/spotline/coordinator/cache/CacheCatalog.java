@@ -216,6 +216,7 @@ public final class CacheCatalog {
                                             .map(Descriptor::uri),
                                     selection.expiredUses.stream().map(cache::formatUseUri))
                             .toList());
+            cache.abortCopies(id -> !selection.isActiveEntry(id));
             // After a pause, a later leader can have looked up these entries before their deletion.
             confirmState();
             return dataIds.stream()

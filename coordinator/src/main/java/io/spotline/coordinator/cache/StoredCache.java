@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -187,6 +188,17 @@ record StoredCache(ObjectStore store, String uri) {
 
     void deleteData(String entryId) throws IOException {
         store.deletePrefix(uri + "data/" + entryId);
+    }
+
+    /**
+     * Discards the copies that a leader has left unfinished, in the entries whose ids pass {@code
+     * isIdle}.
+     */
+    void abortCopies(Predicate<String> isIdle) throws IOException {
+        String prefix = uri + "data/";
+        store.abortUploads(
+                uri + "data",
+                objectUri -> isIdle.test(objectUri.substring(prefix.length()).split("/", 2)[0]));
     }
 
     /** Returns the intact uses, the newest first. */
