@@ -37,6 +37,7 @@ public final class OperatorIdentifier {
     private final Code definition;
     // The part of the definition that can change a library's state.
     private final Code exposedDefinition;
+    private final boolean isDefineIsolated;
     private final TimeZone defaultZone = TimeZone.getDefault();
     private final Map<ScopedType, Code> codesByType = new HashMap<>();
     private final Map<Field, Digest> digestsByStaticField = new HashMap<>();
@@ -54,8 +55,9 @@ public final class OperatorIdentifier {
                 CodeDigester.digestDefinition(
                         classes, Scope.DEFINITION, /* includesInitializer= */ true);
         Code initializer = CodeDigester.digestInitializer(classes);
+        isDefineIsolated = DefineIsolation.isIsolated(classes, initializer);
         exposedDefinition =
-                DefineIsolation.isIsolated(classes, initializer)
+                isDefineIsolated
                         ? initializer
                         : CodeDigester.digestDefinition(
                                 classes,
@@ -81,6 +83,19 @@ public final class OperatorIdentifier {
             previousTraversal = traversal;
         }
         return digest;
+    }
+
+    /**
+     * Digests the static state through which the job's arguments and loaded files can reach an
+     * opaque operator; empty if that is unknown. A {@code define} without a library leaves none in
+     * one.
+     */
+    public OptionalLong digestStaticState(List<Class<?>> initializedClasses) {
+        return StaticState.digestClasses(
+                initializedClasses.stream()
+                        .filter(type -> !isDefineIsolated || classes.isOwnClass(type))
+                        .toList(),
+                digester);
     }
 
     /** Call for each operator of each stage, in their order. */
@@ -111,7 +126,8 @@ public final class OperatorIdentifier {
                 closure.valueDigest,
                 jarDigest,
                 closure.isUnknown,
-                usesLibrary || closure.types.contains(Pipeline.class),
+                usesLibrary,
+                closure.types.contains(Pipeline.class),
                 closure.readerNames);
     }
 

@@ -11,5 +11,10 @@ public record OperatorIdentity(
         long valueDigest,
         long jarDigest,
         boolean isUnknown,
-        boolean isOpaque,
-        Set<String> readerNames) {}
+        boolean usesLibrary,
+        boolean holdsPipeline,
+        Set<String> readerNames) {
+    public boolean isOpaque() {
+        return usesLibrary || holdsPipeline;
+    }
+}

@@ -8,10 +8,13 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodBuilder;
 import java.lang.classfile.MethodElement;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.constant.ConstantDescs;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Inserts instructions into the methods of a job's class. */
@@ -44,7 +47,8 @@ public final class CodeRewriter {
                                     model,
                                     ClassTransform.transformingMethods(
                                             (method, element) ->
-                                                    copyMethodElement(method, element, copier))));
+                                                    copyMethodElement(
+                                                            method, element, _ -> {}, copier))));
                 }
             }
             return Optional.of(classFile);
@@ -53,11 +57,43 @@ public final class CodeRewriter {
         }
     }
 
+    /**
+     * Like {@link #rewriteClass}, for a class with a static initializer, whose start {@code prefix}
+     * writes.
+     */
+    static Optional<byte[]> prependToInitializer(byte[] classFile, Consumer<CodeBuilder> prefix) {
+        Predicate<MethodModel> isInitializer =
+                method -> method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME);
+        try {
+            ClassModel model = CLASS_FILES.parse(classFile);
+            return Optional.of(
+                    model.methods().stream().noneMatch(isInitializer)
+                            ? classFile
+                            : CLASS_FILES.transformClass(
+                                    model,
+                                    ClassTransform.transformingMethods(
+                                            isInitializer,
+                                            (method, element) ->
+                                                    copyMethodElement(
+                                                            method,
+                                                            element,
+                                                            prefix,
+                                                            (_, code, instruction) ->
+                                                                    code.with(instruction)))));
+        } catch (IllegalArgumentException _) {
+            return Optional.empty();
+        }
+    }
+
     private static void copyMethodElement(
-            MethodBuilder method, MethodElement element, ElementCopier copier) {
+            MethodBuilder method,
+            MethodElement element,
+            Consumer<CodeBuilder> prefix,
+            ElementCopier copier) {
         if (element instanceof CodeAttribute code) {
             method.withCode(
                     builder -> {
+                        prefix.accept(builder);
                         code.forEach(instruction -> copier.copyElement(code, builder, instruction));
                         code.findAttribute(Attributes.stackMapTable()).ifPresent(builder::with);
                     });

@@ -7,6 +7,7 @@ import io.spotline.execution.JobFrames;
 import io.spotline.execution.external.ExternalReads;
 import io.spotline.execution.external.ReadProbes;
 import io.spotline.execution.jvm.EngineLibraries;
+import io.spotline.execution.jvm.InitializerProbe;
 import io.spotline.execution.jvm.JvmWideCalls;
 import io.spotline.execution.jvm.ReflectionGuard;
 import java.io.ByteArrayInputStream;
@@ -20,6 +21,7 @@ import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * are hidden, so a job can bundle other versions of them.
  */
 public final class JobClassLoader extends URLClassLoader
-        implements ReflectionGuard.Listener, ReadProbes.Loader {
+        implements ReflectionGuard.Listener, ReadProbes.Loader, InitializerProbe.Listener {
     static {
         registerAsParallelCapable();
     }
@@ -49,6 +51,7 @@ public final class JobClassLoader extends URLClassLoader
     private volatile ExternalReads externalReads;
     private volatile boolean observesReads;
     private volatile boolean mayChangeJvm;
+    private volatile @Nullable InitializedClasses initializedClasses;
 
     /**
      * Throws for an unreadable jar, which the superclass would report as a missing class.
@@ -72,6 +75,24 @@ public final class JobClassLoader extends URLClassLoader
         observesReads = true;
     }
 
+    /** Call before the first class is loaded. */
+    public void observeInitializers() {
+        initializedClasses = new InitializedClasses();
+    }
+
+    @Override
+    public void recordInitializer(Class<?> type) {
+        Objects.requireNonNull(initializedClasses).recordInitializer(type);
+    }
+
+    /**
+     * Returns the jar's classes that can have static state so far; empty unless all have been
+     * observed.
+     */
+    public Optional<List<Class<?>>> listInitializedClasses() {
+        return Optional.ofNullable(initializedClasses).flatMap(InitializedClasses::listClasses);
+    }
+
     @Override
     public ExternalReads getExternalReads() {
         return externalReads;
@@ -82,16 +103,21 @@ public final class JobClassLoader extends URLClassLoader
         if (name.startsWith("io.spotline.api.")
                 || name.startsWith("io.spotline.genomics.")
                 || name.equals(ReflectionGuard.class.getName())
+                || name.equals(InitializerProbe.class.getName())
                 || name.equals(ReadProbes.class.getName())) {
             return Job.class.getClassLoader().loadClass(name);
         }
         String entryName = name.replace('.', '/') + ".class";
+        InitializedClasses observer = initializedClasses;
         ZipEntry entry = jar.findEntry(entryName);
         if (entry == null) {
             if (super.findResource(entryName) != null) {
                 announceJvmWideCall(
                         name + " is on the manifest's Class-Path, which is not examined");
                 externalReads.recordUnobservedClass(name);
+                if (observer != null) {
+                    observer.recordUnobservedClass();
+                }
             }
             return super.findClass(name);
         }
@@ -107,7 +133,14 @@ public final class JobClassLoader extends URLClassLoader
             classFile = externalReads.observeClass(name, classFile);
         }
         definePackageOf(name);
-        return defineClass(name, classFile, 0, classFile.length, codeSource);
+        if (observer != null) {
+            classFile = observer.observeClass(name, classFile);
+        }
+        Class<?> type = defineClass(name, classFile, 0, classFile.length, codeSource);
+        if (observer != null) {
+            observer.recordDefinition(type);
+        }
+        return type;
     }
 
     private byte[] guardReflection(String className, byte[] classFile) {

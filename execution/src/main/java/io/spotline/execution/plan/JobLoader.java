@@ -93,6 +93,9 @@ public final class JobLoader {
             classLoader.observeReads(
                     start.getDefinition().getJarSha256(), Readers.selectOwnClasses(className));
         }
+        if (context instanceof DefinitionContext.Client client && client.identifiesBranches()) {
+            classLoader.observeInitializers();
+        }
         try {
             return planJob(createJob(classLoader, jar, className), context, classLoader::closeJar);
         } catch (InvalidJobException exception) {

@@ -132,6 +132,7 @@ public final class PlannedJob implements LoadedJob {
             switch (context) {
                 case DefinitionContext.Local _ -> {}
                 case DefinitionContext.Client client -> {
+                    identifier.digestStaticState(job.getClass());
                     stageGraph.setCapturedState(
                             CapturedValues.digestState(
                                     job.getClass(),

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.execution.capture.OperatorFunctions;
 import io.spotline.execution.capture.OperatorIdentifier;
 import io.spotline.execution.capture.OperatorIdentity;
+import io.spotline.execution.loader.JobClassLoader;
 import io.spotline.protocol.message.BranchShape;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageIdentity;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,6 +24,23 @@ import java.util.function.ToLongFunction;
 /** Computes the identities by which a resumed job finds its unchanged stages. */
 final class StageIdentifier {
     private final Map<Object, Object> initialProperties = Map.copyOf(System.getProperties());
+
+    private OptionalLong staticStateDigest = OptionalLong.empty();
+
+    /**
+     * Call once all branches are defined, and before anything else initializes a class of the job.
+     */
+    void digestStaticState(Class<?> jobClass) {
+        if (jobClass.getClassLoader() instanceof JobClassLoader loader) {
+            staticStateDigest =
+                    loader.listInitializedClasses()
+                            .map(
+                                    types ->
+                                            new OperatorIdentifier(jobClass, List.of())
+                                                    .digestStaticState(types))
+                            .orElse(OptionalLong.empty());
+        }
+    }
 
     /**
      * Adds the identities to {@code graph}. Call right after {@code Job.define}, on an instance
@@ -37,7 +56,10 @@ final class StageIdentifier {
                                 .toList());
 
         for (PlannedStage stage : stages) {
-            StageIdentity identity = identifyStage(stage, identifier, settings);
+            StageIdentity identity =
+                    identifyStage(stage, identifier, settings).toBuilder()
+                            .clearStaticStateDigest()
+                            .build();
             graph.addStageIdentities(identity);
             if (identity.getReaderNamesCount() > 0) {
                 graph.setHasCommands(true);
@@ -94,6 +116,10 @@ final class StageIdentifier {
         StageIdentity.Builder result = StageIdentity.newBuilder();
         // This keeps the name of the last unknown operator, and that of the last opaque one.
         identities.forEach(result::mergeFrom);
+        if (result.getOpaqueOperatorName().isEmpty()
+                || !identities.stream().allMatch(StageIdentity::hasStaticStateDigest)) {
+            result.clearStaticStateDigest();
+        }
         return result.clearReaderNames()
                 .clearDelegatingOperatorNames()
                 .setPlanDigest(combineDigests.applyAsLong(StageIdentity::getPlanDigest))
@@ -103,7 +129,7 @@ final class StageIdentifier {
                 .build();
     }
 
-    private static StageIdentity identifyStage(
+    private StageIdentity identifyStage(
             PlannedStage stage, OperatorIdentifier identifier, String settings) {
         StageContent content = stage.content();
         StageIdentity.Builder identity =
@@ -117,6 +143,7 @@ final class StageIdentifier {
                 .distinct()
                 .forEach(identity::addDelegatingOperatorNames);
         content.signatures.forEach(planHash::putString);
+        staticStateDigest.ifPresent(identity::setStaticStateDigest);
         Set<String> readerNames = new TreeSet<>();
         for (OperatorFunctions operator : content.operators) {
             OperatorIdentity operatorIdentity = identifier.identifyOperator(operator);
@@ -127,6 +154,9 @@ final class StageIdentifier {
             readerNames.addAll(operatorIdentity.readerNames());
             if (operatorIdentity.isUnknown()) {
                 identity.setUnknownOperatorName(operator.operatorName());
+            }
+            if (operatorIdentity.holdsPipeline()) {
+                identity.clearStaticStateDigest();
             }
             if (operatorIdentity.isOpaque()) {
                 identity.setOpaqueOperatorName(operator.operatorName());

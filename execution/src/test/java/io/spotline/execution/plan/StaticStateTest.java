@@ -1,0 +1,108 @@
+package io.spotline.execution.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.execution.loader.LoadedJob;
+import io.spotline.protocol.message.StageIdentity;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.object.ObjectStore;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The branch "a" calls a library, and the argument {@code sheet} adds another branch. */
+class StaticStateTest {
+    @TempDir Path directory;
+
+    private Path buildJar(String members, String setup, String expression) throws Exception {
+        return EditedJobs.buildJar(
+                directory,
+                members,
+                """
+                String sheet = pipeline.getArgument("sheet");
+                %s
+                pipeline.scatter(List.of(sheet.split(",")), name -> name, String.class,
+                        name -> pipeline.range(1).map(String.class, _ -> name + %s)).writeText("out", line -> line);
+                """
+                        .formatted(
+                                setup.replace("Library", "com.vendor.library.Library"),
+                                expression.replace("Library", "com.vendor.library.Library")),
+                "1");
+    }
+
+    private static StageIdentity identifyBranch(Path jar, String sheet) throws Exception {
+        try (ObjectStore store = ObjectStores.createDefault();
+                LoadedJob job =
+                        JobLoader.loadJob(
+                                jar,
+                                "org.example.Edited",
+                                new DefinitionContext.Client(
+                                        Map.of("sheet", sheet), store, true))) {
+            return job.getStageGraph().getBranches(0).getIdentity();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+            '' | ''
+            '' | Library.describeObject(sheet);
+            '' | Library.callback = System.err;
+            '' | Library.setting = 3; Library.callback = new ArrayList<>(List.of("fixed"));
+            static { com.vendor.library.Library.callback = new Mapper(null); } | ''
+            static final org.slf4j.Logger LOG = org.slf4j.LoggerFactory.getLogger(Edited.class); | LOG.info(Library.describeObject(sheet));
+            static class Unused { static long value = System.nanoTime(); } | Library.describeObject(Unused.class);
+            """)
+    void anotherSheetKeepsTheIdentity(String members, String setup) throws Exception {
+        Path jar = buildJar(members, setup, "Library.getValue()");
+        StageIdentity identity = identifyBranch(jar, "a");
+
+        assertThat(identity.hasStaticStateDigest()).isTrue();
+        assertThat(identifyBranch(jar, "a,b").getStaticStateDigest())
+                .isEqualTo(identity.getStaticStateDigest());
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+            '' | Library.setting = sheet.length(); | Library.getValue()
+            '' | var list = new ArrayList<String>(); Library.callback = list; list.add(sheet); | Library.getValue()
+            '' | Library.callback = (Supplier<String>) () -> sheet; | Library.getValue()
+            static class Limits { static int value; } | Limits.value = sheet.length(); | callUnchecked(() -> Library.callByName("org.example.Edited$Limits"))
+            static final List<String> NAMES = new ArrayList<>(); static { com.vendor.library.Library.callback = NAMES; } | NAMES.add(sheet); | Library.getValue()
+            """)
+    void sheetInAStaticFieldChangesTheDigest(String members, String setup, String expression)
+            throws Exception {
+        Path jar = buildJar(members, setup, expression);
+        StageIdentity identity = identifyBranch(jar, "a");
+
+        assertThat(identity.hasStaticStateDigest()).isTrue();
+        assertThat(identifyBranch(jar, "a")).isEqualTo(identity);
+        assertThat(identifyBranch(jar, "a,b").getStaticStateDigest())
+                .isNotEqualTo(identity.getStaticStateDigest());
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+            '' | Library.callback = new Mapper(sheet); | Library.getValue()
+            '' | Library.callback = pipeline; | Library.getValue()
+            '' | '' | Library.getValue() + pipeline.getArgument("sheet")
+            static native void storeSheet(String sheet); | '' | Library.getValue()
+            """)
+    void stateThatCannotBeReadHasNoDigest(String members, String setup, String expression)
+            throws Exception {
+        StageIdentity identity = identifyBranch(buildJar(members, setup, expression), "a");
+
+        assertThat(identity.getOpaqueOperatorName()).isNotEmpty();
+        assertThat(identity.hasStaticStateDigest()).isFalse();
+    }
+}
