@@ -187,30 +187,57 @@ def start_minio(benchmark: Benchmark, input_directory: Path) -> Iterator[None]:
             yield
 
 
+def prepare_samples(benchmark: Benchmark, sample_count: int, pair_count: int) -> Path:
+    """Return the directory of the generated samples and their indexed reference."""
+    seed = benchmark.options.seed
+    directory = (
+        benchmark.scratch_directory
+        / f"inputs/sequencing-{sample_count}x{pair_count}-{seed}"
+    )
+    reference = directory / "genome.fa"
+    if not Path(f"{reference}.fai").exists():
+        shutil.rmtree(directory, ignore_errors=True)
+        run_example_main(
+            "sequencing.GenerateSamples", directory, sample_count, pair_count, seed
+        )
+        subprocess.run(["bwa", "index", reference], capture_output=True, check=True)
+        subprocess.run(["samtools", "faidx", reference], check=True)
+    return directory
+
+
+@contextmanager
+def replay_crash_trace(
+    benchmark: Benchmark,
+    cluster: SpotlineCluster,
+    failure_free_seconds: float,
+    seed: int,
+) -> Iterator[None]:
+    with start_process(
+        SPOTLINE,
+        "chaos",
+        cluster.get_cluster_option(),
+        f"--trace={prepare_trace(benchmark, 'crash', seed)}",
+        f"--time-scale={FULL_SIZE_SECONDS / failure_free_seconds}",
+        log_path=cluster.log_directory / "chaos.log",
+    ):
+        yield
+
+
 class Experiment:
     def __init__(self, benchmark: Benchmark) -> None:
         self.benchmark = benchmark
         self.options = benchmark.options
         self.fleet = benchmark.fleets[0]
         self.core_count = self.fleet.worker_count * self.fleet.core_count
-        name = f"sequencing-{self.options.samples}x{self.options.pairs}-{self.options.seed}"
-        self.input_directory = benchmark.scratch_directory / "inputs" / name
-        self.prepare_input()
+        self.input_directory = prepare_samples(
+            benchmark, self.options.samples, self.options.pairs
+        )
         if self.options.append and self.options.results.exists():
             earlier = json.loads(self.options.results.read_text())
             benchmark.runs += earlier["runs"]
             benchmark.problems += earlier["problems"]
         for run in self.list_runs("shell-batches", "lineage", "adaptive", "crash"):
             benchmark.expected_digests.setdefault(self.input_directory, run["digests"])
-
-    def prepare_input(self) -> None:
-        reference = self.input_directory / "genome.fa"
-        if not Path(f"{reference}.fai").exists():
-            shutil.rmtree(self.input_directory, ignore_errors=True)
-            sizes = [self.options.samples, self.options.pairs, self.options.seed]
-            run_example_main("sequencing.GenerateSamples", self.input_directory, *sizes)
-            subprocess.run(["bwa", "index", reference], capture_output=True, check=True)
-            subprocess.run(["samtools", "faidx", reference], check=True)
 
     def list_runs(self, *cases: str) -> list[dict[str, Any]]:
         return [
@@ -263,24 +290,6 @@ class Experiment:
                 digests["qc"] = "".join(pool.map(compute_qc_row, bams))
         return Run("completed", wall_seconds, digests, details)
 
-    @contextmanager
-    def replay_trace(
-        self, cluster: SpotlineCluster, time_scale: float
-    ) -> Iterator[None]:
-        seed = self.options.seed + len(self.list_runs("crash"))
-        options = [
-            f"--trace={prepare_trace(self.benchmark, 'crash', seed)}",
-            f"--time-scale={time_scale}",
-        ]
-        with start_process(
-            SPOTLINE,
-            "chaos",
-            cluster.get_cluster_option(),
-            *options,
-            log_path=cluster.log_directory / "chaos.log",
-        ):
-            yield
-
     def run_spotline(self, case: str) -> Run:
         time_scale = (
             FULL_SIZE_SECONDS / self.find_baseline()["wall_seconds"]
@@ -302,7 +311,12 @@ class Experiment:
                 self.benchmark, self.fleet, *cluster_options
             ) as cluster:
                 with (
-                    self.replay_trace(cluster, time_scale)
+                    replay_crash_trace(
+                        self.benchmark,
+                        cluster,
+                        FULL_SIZE_SECONDS / time_scale,
+                        self.options.seed + len(self.list_runs("crash")),
+                    )
                     if case == "crash"
                     else nullcontext()
                 ):

@@ -6,13 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.spotline.api.Command;
 import io.spotline.api.CommandCall;
 import io.spotline.api.Dataset;
-import io.spotline.api.MalformedRecordException;
 import io.spotline.api.Pipeline;
 import io.spotline.examples.sequencing.Sample.Lane;
 import io.spotline.genomics.BamFormat;
 import io.spotline.genomics.BamOutput;
-import io.spotline.genomics.FastqBatchFormat;
-import io.spotline.genomics.FastqBlock;
+import io.spotline.genomics.FastqPair;
+import io.spotline.genomics.FastqPairFormat;
+import io.spotline.genomics.FastqRecord;
 import io.spotline.genomics.SamRecord;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,7 +38,7 @@ record SampleBranch(Sample sample, Settings settings) {
 
     record Batch(int laneIndex, long batchIndex) {}
 
-    record Block(int laneIndex, boolean isFirstMate, FastqBlock reads) {}
+    record LanePair(int laneIndex, FastqPair pair) {}
 
     record ReadOrder(int position, boolean isReverse, String name) {}
 
@@ -58,19 +58,27 @@ record SampleBranch(Sample sample, Settings settings) {
                         .withSideFiles(settings.reference() + ".[6abps]*")
                         .withCores(settings.alignerCoreCount())
                         .withMemoryBytes(settings.alignerMemoryBytes());
-        Dataset<Block> blocks = readLane(pipeline, 0);
+        Dataset<LanePair> pairs = readLane(pipeline, 0);
         for (int laneIndex = 1; laneIndex < sample.lanes().size(); laneIndex++) {
-            blocks = blocks.union(readLane(pipeline, laneIndex));
+            pairs = pairs.union(readLane(pipeline, laneIndex));
         }
-        return blocks.named("batches")
+        return pairs.named("batches")
                 .keyBy(
                         Batch.class,
-                        block -> new Batch(block.laneIndex(), block.reads().batchIndex()))
+                        row ->
+                                new Batch(
+                                        row.laneIndex(),
+                                        row.pair().index() / settings.batchPairCount()))
                 .pipeByKey(
                         bwa,
                         SamRecord.class,
-                        (batch, mates, call, output) -> {
-                            writeMates(call, sample.lanes().get(batch.laneIndex()), mates);
+                        (_, batchPairs, call, output) -> {
+                            OutputStream first = call.createFile("r1.fq");
+                            OutputStream second = call.createFile("r2.fq");
+                            for (LanePair row : batchPairs) {
+                                writeRead(first, row.pair().first());
+                                writeRead(second, row.pair().second());
+                            }
                             call.runCommand(
                                     "" + bwa.coreCount(), settings.getLocalFasta(), sample.name());
                             call.readFile(STANDARD_STREAM, new BamFormat(), output);
@@ -78,31 +86,21 @@ record SampleBranch(Sample sample, Settings settings) {
                 .named("bwa mem");
     }
 
-    private Dataset<Block> readLane(Pipeline pipeline, int laneIndex) {
+    private Dataset<LanePair> readLane(Pipeline pipeline, int laneIndex) {
         Lane lane = sample.lanes().get(laneIndex);
-        FastqBatchFormat format = new FastqBatchFormat(settings.batchPairCount());
-        return pipeline.read(lane.fastq1(), format)
-                .map(Block.class, reads -> new Block(laneIndex, true, reads))
-                .named("read fastq_1")
-                .union(
-                        pipeline.read(lane.fastq2(), format)
-                                .map(Block.class, reads -> new Block(laneIndex, false, reads))
-                                .named("read fastq_2"));
+        return pipeline.readPairs(lane.fastq1(), lane.fastq2(), new FastqPairFormat())
+                .map(LanePair.class, pair -> new LanePair(laneIndex, pair))
+                .named("read pairs");
     }
 
-    /** bwa checks the mates' names, but only warns if one file has fewer reads. */
-    private static void writeMates(CommandCall call, Lane lane, Iterable<Block> blocks)
-            throws IOException {
-        OutputStream first = call.createFile("r1.fq");
-        OutputStream second = call.createFile("r2.fq");
-        long unpairedCount = 0;
-        for (Block block : blocks) {
-            (block.isFirstMate() ? first : second).write(block.reads().text());
-            unpairedCount += (block.isFirstMate() ? 1L : -1L) * block.reads().readCount();
-        }
-        if (unpairedCount != 0) {
-            throw new MalformedRecordException("the files of " + lane + " differ in read count");
-        }
+    private static void writeRead(OutputStream file, FastqRecord read) throws IOException {
+        file.write('@');
+        file.write(read.title());
+        file.write('\n');
+        file.write(read.bases());
+        file.write("\n+\n".getBytes(UTF_8));
+        file.write(read.qualities());
+        file.write('\n');
     }
 
     private Dataset<SamRecord> markDuplicates(Dataset<SamRecord> reads) {

@@ -37,7 +37,7 @@ class SequencingPipelineTest {
             delimiter = '|',
             textBlock =
                     """
-                    S1,one.fastq,two.fastq   | two.fastq] differ in read count
+                    S1,one.fastq,two.fastq   | the file ends after 1 reads
                     S1,one.fastq,one.fastq   | repeats a file
                     S1,one.fastq,            | each row needs fastq_1, fastq_2
                     S 1,one.fastq,two.fastq  | a sample of letters, digits
