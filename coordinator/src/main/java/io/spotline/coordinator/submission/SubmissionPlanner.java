@@ -97,7 +97,10 @@ public final class SubmissionPlanner {
                                 .setVerifyDeterminism(request.getVerifyDeterminism())
                                 .setRetainsNothing(
                                         options.getRetentionSeconds() == 0
-                                                && options.getCacheName().isEmpty())
+                                                && options.getCacheName().isEmpty()
+                                                // Tracing shows whether a process of a failed
+                                                // command was killed.
+                                                && options.getMaxFailedBranchCount() == 0)
                                 .setOutputUri(normalizeOutputUri(request.getOutputUri()))
                                 .setCheckpointUri(layout.getCheckpointUri(jobId)))
                 .setGraph(request.getGraph())

@@ -1,6 +1,8 @@
 package io.spotline.execution.pipe;
 
+import io.spotline.execution.process.ProcessExit;
 import io.spotline.execution.task.TaskDefects;
+import java.util.Collections;
 import java.util.Set;
 
 /** A failure that is the command's own, and so counts against the task's retry limit. */
@@ -20,9 +22,20 @@ final class CommandFailedException extends RuntimeException implements TaskDefec
         super(message);
     }
 
-    /** Call if the command has ended by itself with {@code status}, and not after a timeout. */
-    CommandFailedException withExitStatus(int status) {
-        isTaskDefect = !MACHINE_STATUSES.contains(status);
+    /**
+     * Call if the command has ended by itself, and not after a timeout. A pipeline or a script
+     * often replaces the status of a killed or missing program by its own.
+     */
+    CommandFailedException withExit(ProcessExit exit) {
+        isTaskDefect =
+                exit.status() != 0
+                        && !MACHINE_STATUSES.contains(exit.status())
+                        && Collections.disjoint(MACHINE_STATUSES, exit.tracedStatuses());
+        return this;
+    }
+
+    CommandFailedException markTaskDefect() {
+        isTaskDefect = true;
         return this;
     }
 

@@ -263,10 +263,7 @@ final class CommandProcess implements Closeable {
             failure += ", and " + exception.getMessage();
         }
         if (failure != null) {
-            int status = process.findExit().orElseThrow().status();
-            throw status == 0
-                    ? createFailure(failure)
-                    : createFailure(failure).withExitStatus(status);
+            throw createFailure(failure).withExit(exit);
         }
     }
 

@@ -250,7 +250,7 @@ final class GroupCall implements CommandCall {
                                             directory.describeOutput(),
                                             fileName,
                                             listOutputFiles()))
-                    .withExitStatus(0);
+                    .markTaskDefect();
         }
         runFileAction(() -> directory.recordOutputFile(path));
         return path;

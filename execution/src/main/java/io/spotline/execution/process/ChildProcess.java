@@ -15,9 +15,11 @@ import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -213,6 +215,7 @@ public final class ChildProcess implements Closeable {
             MemorySegment statusMemory = arena.allocate(JAVA_INT);
             MemorySegment usage = arena.allocate(JAVA_LONG, USAGE_LONG_COUNT);
             long programPeakBytes = 0;
+            Set<Integer> tracedStatuses = new HashSet<>();
             while (true) {
                 int pid;
                 do {
@@ -224,11 +227,12 @@ public final class ChildProcess implements Closeable {
                 if (pid < 0) {
                     return;
                 } else if (pid == leaderPid && exit == null) {
-                    finishProcess(describeExit(status, usage, programPeakBytes));
+                    finishProcess(describeExit(status, usage, programPeakBytes, tracedStatuses));
                 } else if (tracer != null && (status & 0xff) == STOPPED_STATUS) {
                     tracer.handleStop(pid, status);
                 } else if (tracer != null) {
                     programPeakBytes = pid == programPid ? getPeakBytes(usage) : programPeakBytes;
+                    tracedStatuses.add(convertStatus(status));
                     tracer.handleExit(pid);
                 }
             }
@@ -237,7 +241,8 @@ public final class ChildProcess implements Closeable {
             if (exit == null) {
                 killProcesses();
                 finishProcess(
-                        new ProcessExit(ProcessExit.SIGNAL_STATUS_BASE + 9, Duration.ZERO, 0));
+                        new ProcessExit(
+                                ProcessExit.SIGNAL_STATUS_BASE + 9, Duration.ZERO, 0, Set.of()));
             }
         }
     }
@@ -247,16 +252,24 @@ public final class ChildProcess implements Closeable {
         exitLatch.countDown();
     }
 
-    private static ProcessExit describeExit(
-            int waitStatus, MemorySegment usage, long programPeakBytes) {
+    private static int convertStatus(int waitStatus) {
         int signal = waitStatus & 0x7f;
+        return signal == 0 ? waitStatus >> 8 & 0xff : ProcessExit.SIGNAL_STATUS_BASE + signal;
+    }
+
+    private static ProcessExit describeExit(
+            int waitStatus,
+            MemorySegment usage,
+            long programPeakBytes,
+            Set<Integer> tracedStatuses) {
         long[] fields = usage.toArray(JAVA_LONG);
         long leaderPeakBytes = getPeakBytes(usage);
         Libc.GETRUSAGE.callFunction(/* RUSAGE_SELF */ 0, usage.address());
         return new ProcessExit(
-                signal == 0 ? waitStatus >> 8 & 0xff : ProcessExit.SIGNAL_STATUS_BASE + signal,
+                convertStatus(waitStatus),
                 Duration.ofSeconds(fields[0] + fields[2], 1000 * (fields[1] + fields[3])),
-                leaderPeakBytes > getPeakBytes(usage) ? leaderPeakBytes : programPeakBytes);
+                leaderPeakBytes > getPeakBytes(usage) ? leaderPeakBytes : programPeakBytes,
+                Set.copyOf(tracedStatuses));
     }
 
     private static long getPeakBytes(MemorySegment usage) {

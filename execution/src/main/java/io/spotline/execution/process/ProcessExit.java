@@ -1,6 +1,7 @@
 package io.spotline.execution.process;
 
 import java.time.Duration;
+import java.util.Set;
 
 /**
  * How a process has ended. The usage includes the descendants for which it has waited.
@@ -9,12 +10,20 @@ import java.time.Duration;
  * @param cpuTime the user and system time
  * @param peakResidentBytes the peak of the largest single process. Without a {@link ProcessTracer},
  *     the kernel reports at least the peak of this JVM, so a smaller one is 0.
+ * @param tracedStatuses those of the descendants that had ended by then; empty without a tracer
  */
-public record ProcessExit(int status, Duration cpuTime, long peakResidentBytes) {
+public record ProcessExit(
+        int status, Duration cpuTime, long peakResidentBytes, Set<Integer> tracedStatuses) {
+    private static final int MAX_SIGNAL = 64;
+
     public static final int SIGNAL_STATUS_BASE = 128;
 
-    /** Returns the number of the signal, or 0. As in a shell, a status above 128 counts as one. */
+    /**
+     * Returns the number of the signal, or 0. As in a shell, a status of 128 plus one counts as
+     * that signal.
+     */
     public int getSignal() {
-        return Math.max(0, status - SIGNAL_STATUS_BASE);
+        int signal = status - SIGNAL_STATUS_BASE;
+        return signal > 0 && signal <= MAX_SIGNAL ? signal : 0;
     }
 }

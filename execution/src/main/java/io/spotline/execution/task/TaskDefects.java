@@ -18,11 +18,17 @@ public final class TaskDefects {
     // A chain of causes can be circular.
     private static final int MAX_CAUSE_COUNT = 100;
 
-    /** What shells, loaders and runtimes print for a missing program or a lack of memory. */
+    /**
+     * What shells, loaders and runtimes print for a missing program, a missing file outside the
+     * working directory, or a lack of memory or disk space.
+     */
     private static final Pattern MACHINE_ERROR =
             Pattern.compile(
-                    "^cannot start |command not found|: not found$|Cannot run program|error while loading shared libraries|ModuleNotFoundError|\\bKilled\\b"
-                            + "|Cannot allocate memory|bad_alloc|MemoryError|(?i:out of memory|fail(ed)? to allocate)",
+                    "^cannot start |command not found|: not found$|Cannot run program|error while loading shared libraries|ModuleNotFoundError"
+                            + "|Unable to access jarfile|Can't locate \\S+ in @INC|there is no package called"
+                            + "|(^|[\\s'\"])/\\S[^\\n]{0,300}No such file or directory|No such file or directory: '/"
+                            + "|\\bKilled\\b|bad_alloc|MemoryError|(?i:out of memory|memory exhausted|(fail(ed)? to|cannot|couldn't|could not|unable to) allocate)"
+                            + "|No space left on device|Disk quota exceeded",
                     Pattern.MULTILINE);
 
     /** An exception that knows its own cause. */

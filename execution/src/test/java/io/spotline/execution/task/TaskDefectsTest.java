@@ -9,6 +9,7 @@ import io.spotline.api.Job;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -46,6 +47,13 @@ class TaskDefectsTest {
                 "kill -TERM $$ # false",
                 "absent-program # false",
                 "absent-program | false # false",
+                "/absent/program | false # false",
+                "cat /absent/table # false",
+                "cat absent-table # true",
+                "echo x > /dev/full # false",
+                "echo 'sort: memory exhausted' >&2; exit 2 # false",
+                "perl -MAbsent -e1 # false",
+                "exit 255 # true",
                 "sh -c 'kill -KILL $$' | cat; echo 'Cannot allocate memory' >&2; exit 1 # false"
             })
     void classifiesExitOfCommand(String script, boolean expected) {
@@ -79,5 +87,10 @@ class TaskDefectsTest {
         assertThat(isTaskDefect(new UncheckedIOException(new NoSuchFileException("/mnt/table"))))
                 .isFalse();
         assertThat(isTaskDefect(new IllegalStateException(new OutOfMemoryError()))).isFalse();
+        assertThat(
+                        isTaskDefect(
+                                new UncheckedIOException(
+                                        new IOException("No space left on device"))))
+                .isFalse();
     }
 }
