@@ -1,10 +1,13 @@
 package io.spotline.plan;
 
 import io.spotline.protocol.message.Branch;
+import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Visits the sources of a job, inside and outside its branches. */
@@ -35,5 +38,24 @@ public final class GraphSources {
                             .clearSources()
                             .addAllSources(branch.getSourcesList().stream().map(update).toList()));
         }
+    }
+
+    /**
+     * Returns whether another branch, or a stage outside branches, reads a file of a task of a
+     * branch's {@code source}.
+     */
+    public static boolean isReadOutsideBranch(
+            StageGraph graph, int branchIndex, Source source, int taskIndex) {
+        if (source.getGlob().isEmpty()) {
+            return false;
+        }
+        Set<String> uris =
+                source.getTasks(taskIndex).getSplitsList().stream()
+                        .map(InputSplit::getUri)
+                        .collect(Collectors.toSet());
+        return streamSources(graph.toBuilder().removeBranches(branchIndex).build())
+                .flatMap(other -> other.getTasksList().stream())
+                .flatMap(other -> other.getSplitsList().stream())
+                .anyMatch(split -> uris.contains(split.getUri()));
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.cli.option.WaitOptions;
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.AttemptPage;
@@ -62,10 +63,23 @@ class BranchesIT {
     }
 
     private Map<String, String> runLocally(Map<String, String> jobArguments) throws Exception {
+        return runLocally(jobArguments, 0);
+    }
+
+    private Map<String, String> runLocally(Map<String, String> jobArguments, int failedCount)
+            throws Exception {
         Map<String, String> arguments = new HashMap<>(jobArguments);
         arguments.put("control", Files.createTempDirectory(directory, "control").toString());
         Path output = Files.createTempDirectory(directory, "local");
-        LocalRunner.runJob(new SampleBranchesJob(), arguments, output);
+        assertThat(
+                        LocalRunner.listFailedBranches(
+                                LocalRunner.runJob(
+                                        new SampleBranchesJob(),
+                                        arguments,
+                                        LocalRunner.Options.createDefault()
+                                                .withMaxFailedBranchCount(failedCount),
+                                        output)))
+                .hasSize(failedCount);
         return readFiles(output);
     }
 
@@ -152,7 +166,10 @@ class BranchesIT {
 
             JobReport report = cluster.awaitState(jobId, JobStates.COMPLETED);
             assertThat(downloadFiles(cluster, TestCluster.OUTPUT_URI))
+                    .isEqualTo(runLocally(arguments, 2))
                     .isEqualTo(runLocally(createArguments(List.of("s1", "gated", "s22"))));
+            assertThatThrownBy(() -> runLocally(arguments, 1))
+                    .isInstanceOf(TaskFailedException.class);
             assertThat(report.getFailedBranchesList())
                     .extracting(Failure::getBranchName)
                     .containsExactly("truncated", "crashing");
@@ -172,6 +189,25 @@ class BranchesIT {
                     .satisfiesExactly(
                             branch -> assertThat(branch.cause()).contains("truncated.txt"),
                             branch -> assertThat(branch.cause()).contains("signal 11"));
+        }
+    }
+
+    @Test
+    void excludesNoBranchWhoseKilledProcessHasAnotherStatus() throws Exception {
+        Map<String, String> arguments = new HashMap<>(createArguments(List.of("s1", "crashing")));
+        arguments.put("crash", "(sh -c 'kill -KILL $$' | false) 2> /dev/null");
+        try (TestCluster cluster = new TestCluster(directory, "killedProcess")) {
+            String jobId =
+                    cluster.submitJob(
+                            SampleBranchesJob.class,
+                            arguments,
+                            TestCluster.OUTPUT_URI,
+                            JobOptions.newBuilder()
+                                    .setMaxFailedBranchCount(1)
+                                    .setRetentionSeconds(0)
+                                    .build());
+            assertThat(cluster.awaitState(jobId, JobStates.FAILED).getFailure().getMessage())
+                    .contains("exited with status 1.");
         }
     }
 

@@ -39,6 +39,7 @@ import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.output.LocalManifests;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,8 +61,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the stages of a job one after another, each on a pool of threads. */
 public final class LocalRunner {
-    /** None of the options affects the output; {@code memoryBudgetBytes} is per task. */
-    public record Options(int threadCount, long memoryBudgetBytes, Compression compression) {
+    /**
+     * Only {@code maxFailedBranchCount} affects the output, as {@code --max-failed-branches} does.
+     * {@code memoryBudgetBytes} is per task.
+     */
+    public record Options(
+            int threadCount,
+            long memoryBudgetBytes,
+            Compression compression,
+            int maxFailedBranchCount) {
+        public Options(int threadCount, long memoryBudgetBytes, Compression compression) {
+            this(threadCount, memoryBudgetBytes, compression, 0);
+        }
+
+        public Options withMaxFailedBranchCount(int count) {
+            return new Options(threadCount, memoryBudgetBytes, compression, count);
+        }
+
         /** Returns one thread per processor, sharing half of the heap. */
         public static Options createDefault() {
             Runtime runtime = Runtime.getRuntime();
@@ -73,9 +89,10 @@ public final class LocalRunner {
 
     /**
      * A finished stage. Its partitions have their digests, sizes and compute times. A template
-     * stage has those of all branches.
+     * stage has those of all branches, and the first one of a scatter has its failed branches.
      */
-    public record StageResult(String name, List<PartitionInfo> partitions) {
+    public record StageResult(
+            String name, List<PartitionInfo> partitions, List<Failure> failedBranches) {
         SideOutput sumSideOutputs() {
             return SideOutputs.sumParts(
                     partitions.stream().map(PartitionInfo::getSideOutput).toList());
@@ -94,6 +111,7 @@ public final class LocalRunner {
     private final LocalSideFiles sideFiles;
     private final Map<Integer, StageOutput> outputsByStageIndex = new ConcurrentHashMap<>();
 
+    private final FailedBranches failedBranches;
     private final AtomicBoolean hasFailed = new AtomicBoolean();
 
     private LocalRunner(
@@ -109,6 +127,7 @@ public final class LocalRunner {
         this.scratchDirectory = Files.createTempDirectory(outputDirectory, "_scratch");
         this.store = store;
         this.graph = graph;
+        failedBranches = new FailedBranches(graph, options.maxFailedBranchCount());
         this.sideFiles = new LocalSideFiles(graph, store, scratchDirectory);
         this.executor = Executors.newFixedThreadPool(options.threadCount());
     }
@@ -117,10 +136,16 @@ public final class LocalRunner {
     public static List<StageResult> runJob(
             Job job, Map<String, String> arguments, Path outputDirectory)
             throws InvalidJobException, TaskFailedException, IOException, InterruptedException {
+        return runJob(job, arguments, Options.createDefault(), outputDirectory);
+    }
+
+    public static List<StageResult> runJob(
+            Job job, Map<String, String> arguments, Options options, Path outputDirectory)
+            throws InvalidJobException, TaskFailedException, IOException, InterruptedException {
         // One scope, so that the tasks see the settings that define has chosen.
         try (var _ = JobDefaultsScope.openScope();
                 LoadedJob loadedJob = JobLoader.loadJob(job, arguments)) {
-            return runJob(loadedJob, Options.createDefault(), outputDirectory);
+            return runJob(loadedJob, options, outputDirectory);
         }
     }
 
@@ -156,6 +181,11 @@ public final class LocalRunner {
                 .sum();
     }
 
+    /** Returns the causes of the excluded branches, which have their names. */
+    public static List<Failure> listFailedBranches(List<StageResult> results) {
+        return results.stream().flatMap(result -> result.failedBranches().stream()).toList();
+    }
+
     private List<StageResult> runStages()
             throws TaskFailedException, IOException, InterruptedException {
 
@@ -171,7 +201,12 @@ public final class LocalRunner {
         }
         List<StageResult> results =
                 graph.getStagesList().stream()
-                        .map(stage -> new StageResult(stage.getName(), new ArrayList<>()))
+                        .map(
+                                stage ->
+                                        new StageResult(
+                                                stage.getName(),
+                                                new ArrayList<>(),
+                                                new ArrayList<>()))
                         .toList();
         RejectedRecordLimit rejects = new RejectedRecordLimit(graph.getRejectsOutput());
         List<SideOutputs.StageSum> sums = new ArrayList<>();
@@ -187,6 +222,9 @@ public final class LocalRunner {
                 sums.add(finished.sum());
                 rejects.addStage(finished.sum());
             }
+            results.get(stageIndex)
+                    .failedBranches()
+                    .addAll(failedBranches.listFailures(plans, stageIndex));
             for (StageInput input : stage.getInputsList()) {
                 if (--remainingReadCounts[input.getStageIndex()] == 0
                         && outputsByStageIndex.containsKey(input.getStageIndex())) {
@@ -229,17 +267,25 @@ public final class LocalRunner {
             throws TaskFailedException, IOException, InterruptedException {
         int firstIndex = plans.getFirstStageIndex(branchIndex);
         List<FinishedStage> stages = new ArrayList<>();
+        RejectedRecordLimit rejects = new RejectedRecordLimit(graph.getRejectsOutput());
+        List<Stage> stagePlans = plans.createStages(branchIndex);
         try {
-            for (Stage stage : plans.createStages(branchIndex)) {
+            for (Stage stage : stagePlans) {
                 stages.add(runStage(plans, stage, firstIndex + stages.size()));
+                rejects.addStage(stages.getLast().sum());
             }
         } catch (TaskFailedException exception) {
-            throw new TaskFailedException(
-                    exception.getKind(),
+            Failure failure =
                     exception.getFailure().toBuilder()
                             .setBranchName(plans.describeTask(firstIndex).getName())
-                            .build(),
-                    exception.getCause());
+                            .build();
+            // Any failure of a task that is no evidence against its branch has set hasFailed.
+            if (hasFailed.get() || !failedBranches.excludeBranch(plans, branchIndex, failure)) {
+                hasFailed.set(true);
+                throw new TaskFailedException(exception.getKind(), failure, exception.getCause());
+            }
+            discardStages(stagePlans, firstIndex);
+            return List.of();
         }
         for (int index = 0; index < stages.size(); index++) {
             if (outputsByStageIndex.containsKey(firstIndex + index)
@@ -248,6 +294,25 @@ public final class LocalRunner {
             }
         }
         return stages;
+    }
+
+    /** Deletes the file lists of a failed branch. Its other files are in the scratch directory. */
+    private void discardStages(List<Stage> stages, int firstIndex) throws IOException {
+        for (int index = 0; index < stages.size(); index++) {
+            if (outputsByStageIndex.containsKey(firstIndex + index)) {
+                releaseOutput(firstIndex + index);
+            }
+            if (stages.get(index).getOutputKind() == OutputKind.OUTPUT_KIND_SINK) {
+                try (DirectoryStream<Path> files =
+                        Files.newDirectoryStream(
+                                outputDirectory.resolve(stages.get(index).getOutputName()),
+                                "partition-" + (firstIndex + index) + "-*")) {
+                    for (Path file : files) {
+                        Files.delete(file);
+                    }
+                }
+            }
+        }
     }
 
     private static void checkHeaderDefinitions(SideOutputs.StageSum stageSum)
@@ -309,6 +374,9 @@ public final class LocalRunner {
                 stage.hasGather()
                         ? plans.listGatheredStageIndexes(stage.getGather())
                         : List.<Integer>of()) {
+            if (failedBranches.isExcluded(plans.findBranchIndex(gatheredIndex))) {
+                continue;
+            }
             gatheredShapes.add(getOutput(gatheredIndex).getShape());
             IntStream.range(0, gatheredShapes.getLast().layout().getTaskCount())
                     .forEach(
@@ -370,7 +438,7 @@ public final class LocalRunner {
                 new SideOutputs.StageSum(
                         stageIndex,
                         stage,
-                        new StageResult(stage.getName(), partitions).sumSideOutputs());
+                        new StageResult(stage.getName(), partitions, List.of()).sumSideOutputs());
         checkHeaderDefinitions(sum);
         return new FinishedStage(sum, partitions);
     }
@@ -418,7 +486,9 @@ public final class LocalRunner {
                     .setComputeMicros(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos))
                     .build();
         } catch (TaskFailedException exception) {
-            hasFailed.set(true);
+            if (!failedBranches.isExcludable(stage, task, exception)) {
+                hasFailed.set(true);
+            }
             throw exception;
         }
     }

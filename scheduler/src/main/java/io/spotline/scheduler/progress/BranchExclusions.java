@@ -3,9 +3,7 @@ package io.spotline.scheduler.progress;
 import io.spotline.plan.GraphSources;
 import io.spotline.protocol.message.BranchFailed;
 import io.spotline.protocol.message.Failure;
-import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.MetadataRecord;
-import io.spotline.protocol.message.Source;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.model.BranchRun;
 import io.spotline.scheduler.model.JobRun;
@@ -13,8 +11,6 @@ import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.Task;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Lets a job continue without the branches that fail by their own input or code. */
 public final class BranchExclusions {
@@ -100,21 +96,13 @@ public final class BranchExclusions {
      * Returns whether another branch, or a stage outside branches, reads a file of {@code task}.
      */
     public static boolean readsSharedFile(Task task) {
-        Source source = task.stage.plan.getSource();
-        if (task.stage.branch == null || source.getGlob().isEmpty()) {
-            return false;
-        }
-        Set<String> uris =
-                source.getTasks(task.index).getSplitsList().stream()
-                        .map(InputSplit::getUri)
-                        .collect(Collectors.toSet());
-        return GraphSources.streamSources(
-                        task.stage.job.submission.getGraph().toBuilder()
-                                .removeBranches(task.stage.branch.index)
-                                .build())
-                .flatMap(other -> other.getTasksList().stream())
-                .flatMap(other -> other.getSplitsList().stream())
-                .anyMatch(split -> uris.contains(split.getUri()));
+        BranchRun branch = task.stage.branch;
+        return branch != null
+                && GraphSources.isReadOutsideBranch(
+                        task.stage.job.submission.getGraph(),
+                        branch.index,
+                        task.stage.plan.getSource(),
+                        task.index);
     }
 
     /** Frees the branch's files, and lets the stages that gather the other branches start. */
