@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import io.spotline.cli.error.CommandException;
 import io.spotline.cli.error.ExitCode;
+import io.spotline.coordinator.submission.PackedBranches;
 import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.CoordinatorAddress;
@@ -77,7 +78,9 @@ public final class ApiClient implements AutoCloseable {
     /** The request's jar must have been uploaded. */
     public JobReport submitJob(SubmitRequest request) throws IOException, InterruptedException {
         try {
-            return parseReply(sendMessage("POST", "/v1/jobs", request), JobReport.newBuilder())
+            return parseReply(
+                            sendMessage("POST", "/v1/jobs", PackedBranches.packBranches(request)),
+                            JobReport.newBuilder())
                     .build();
         } catch (CommandException e) {
             if (e.getExitCode() == ExitCode.REFUSED) {

@@ -7,6 +7,7 @@ import io.spotline.coordinator.publication.OutputFinder;
 import io.spotline.coordinator.publication.OutputService;
 import io.spotline.coordinator.submission.AccessProbes;
 import io.spotline.coordinator.submission.ErrorCode;
+import io.spotline.coordinator.submission.PackedBranches;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.submission.ResumptionPlanner;
 import io.spotline.coordinator.tenure.LeaderContext;
@@ -77,7 +78,8 @@ public final class LeaderService {
     /** Returns once the submission is in the decision log. */
     public JobReport submitJob(SubmitRequest request) throws IOException, InterruptedException {
         long jobId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-        JobSubmitted submission = context.planner().createSubmission(request, jobId);
+        JobSubmitted submission =
+                context.planner().createSubmission(PackedBranches.unpackBranches(request), jobId);
         awaitRestoredState();
         context.planner().getJars().beginRequest();
         try {

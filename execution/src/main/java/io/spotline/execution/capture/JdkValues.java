@@ -47,6 +47,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TimeZone;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -109,11 +110,18 @@ final class JdkValues {
                     ReentrantLock.class,
                     VarHandle.class);
 
+    /** Only of classes of the JDK, so it keeps no job's class loader. */
+    private static final Map<Class<?>, Boolean> COMPLETENESS_BY_TYPE = new ConcurrentHashMap<>();
+
     private JdkValues() {}
 
     static boolean hasCompleteComponents(Class<?> type) {
         return Object.class.getModule().equals(type.getModule())
-                && COMPLETE_TYPES.stream().anyMatch(known -> known.isAssignableFrom(type));
+                && COMPLETENESS_BY_TYPE.computeIfAbsent(
+                        type,
+                        _ ->
+                                COMPLETE_TYPES.stream()
+                                        .anyMatch(known -> known.isAssignableFrom(type)));
     }
 
     /**

@@ -15,12 +15,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +40,8 @@ public final class OperatorIdentifier {
     // The part of the definition that can change a library's state.
     private final Code exposedDefinition;
     private final boolean isDefineIsolated;
-    private final TimeZone defaultZone = TimeZone.getDefault();
+    private final Digest defaultZoneDigest;
+    private final Map<Code, Set<String>> readerNamesByCode = new IdentityHashMap<>();
     private final Map<ScopedType, Code> codesByType = new HashMap<>();
     private final Map<Field, Digest> digestsByStaticField = new HashMap<>();
     private final List<@Nullable Object> stageRoots = new ArrayList<>();
@@ -51,6 +54,7 @@ public final class OperatorIdentifier {
         digester =
                 new ValueDigester(
                         new ExactShapes(classes, type -> getCode(Scope.TASK, type).digest()));
+        defaultZoneDigest = digester.digestValue(TimeZone.getDefault());
         definition =
                 CodeDigester.digestDefinition(
                         classes, Scope.DEFINITION, /* includesInitializer= */ true);
@@ -190,7 +194,7 @@ public final class OperatorIdentifier {
             this.scope = scope;
             this.isUsed = isUsed;
             HashStream64 hash = Hashing.xxh3_64().hashStream();
-            addValue(digester.digestValue(defaultZone), hash);
+            addValue(defaultZoneDigest, hash);
             addValue(digester.digestValue(operator.recordType()), hash);
             operator.functions()
                     .forEach(function -> addValue(digester.digestValue(function), hash));
@@ -208,7 +212,12 @@ public final class OperatorIdentifier {
         }
 
         void addReaders(Code code) {
-            Readers.findReaders(classes, code.methods()).forEach(readerNames::add);
+            readerNames.addAll(
+                    readerNamesByCode.computeIfAbsent(
+                            code,
+                            _ ->
+                                    Readers.findReaders(classes, code.methods())
+                                            .collect(Collectors.toSet())));
             if (code.reach().compareTo(Reach.LIBRARIES) >= 0) {
                 readerNames.add(Readers.LIBRARY_METHODS);
             }
