@@ -41,7 +41,7 @@ public final class OperatorIdentifier {
     private final Code exposedDefinition;
     private final boolean isDefineIsolated;
     private final Digest defaultZoneDigest;
-    private final Map<Code, Set<String>> readerNamesByCode = new IdentityHashMap<>();
+    private final IdentityHashMap<Code, Set<String>> readerNamesByCode = new IdentityHashMap<>();
     private final Map<ScopedType, Code> codesByType = new HashMap<>();
     private final Map<Field, Digest> digestsByStaticField = new HashMap<>();
     private final List<@Nullable Object> stageRoots = new ArrayList<>();
