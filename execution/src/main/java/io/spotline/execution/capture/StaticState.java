@@ -50,7 +50,10 @@ final class StaticState {
                         field.setAccessible(true);
                         Object value = ValueShapes.readField(field, null);
                         // A library's own logger writes to these, and no task can read them back.
-                        values.add(value == System.out || value == System.err ? null : value);
+                        values.add(
+                                System.out.equals(value) || System.err.equals(value)
+                                        ? null
+                                        : value);
                         Digest digest = digester.digestValue(values.getLast());
                         if (digest.value() == ValueDigester.UNKNOWN_DIGEST
                                 || digest.ownTypes().contains(Pipeline.class)) {

@@ -1,6 +1,7 @@
 package io.spotline.execution.loader;
 
 import io.spotline.execution.jvm.InitializerProbe;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,7 +22,7 @@ final class InitializedClasses {
             recordUnobservedClass();
             return classFile;
         }
-        if (observed != classFile) {
+        if (!Arrays.equals(observed, classFile)) {
             pendingNames.add(className);
         }
         return observed;

@@ -2,12 +2,15 @@ package io.spotline.execution.local;
 
 import io.spotline.execution.task.OutputStore;
 import io.spotline.storage.manifest.FileLists;
+import io.spotline.storage.manifest.OutputManifest.Entry;
 import io.spotline.storage.object.LocalFiles;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The files of a {@link LocalRunner}'s {@code FileSink}s, whose attempts all have the id 0. */
 record LocalOutputStore(ObjectStore store, Path scratchDirectory) implements OutputStore {
@@ -26,18 +29,20 @@ record LocalOutputStore(ObjectStore store, Path scratchDirectory) implements Out
      * whether they are text.
      */
     boolean moveFiles(String outputName, Path directory) throws IOException {
-        boolean isText = false;
+        List<Entry> files = new ArrayList<>();
         for (Path list : LocalFiles.listChildren(directory)) {
-            isText |=
-                    Files.readAllLines(list).stream()
-                            .anyMatch(line -> FileLists.parseLine(line, "", "").isText());
+            Files.readAllLines(list).forEach(line -> files.add(FileLists.parseLine(line, "", "")));
             Files.delete(list);
         }
-        Path attempt =
-                StorageUris.getPath(FileLists.getFileUri(getAttemptsUri(), outputName, 0, ""));
-        for (Path file : LocalFiles.listChildren(attempt)) {
-            Files.move(file, directory.resolve(attempt.relativize(file)));
+        // The attempts also have the files of failed branches.
+        for (Entry file : files) {
+            Path source =
+                    StorageUris.getPath(
+                            FileLists.getFileUri(getAttemptsUri(), outputName, 0, file.path()));
+            Path target = directory.resolve(file.path());
+            Files.createDirectories(target.getParent());
+            Files.move(source, target);
         }
-        return isText;
+        return files.stream().anyMatch(Entry::isText);
     }
 }
