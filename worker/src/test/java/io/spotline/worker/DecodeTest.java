@@ -23,11 +23,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DecodeTest extends GridCluster {
+    private boolean holderHasMemory = true;
     private Node holder;
     private PartitionInfo file;
 
     private ShardsStored storeLines(List<String> lines, Relays relays) throws Exception {
-        holder = startNode();
+        // Without memory, a holder encodes from its file into a temporary one.
+        holder = startNode(config -> config.setFetchBudgetBytes(holderHasMemory ? 1 << 28 : 0));
         file = runSourceTask(holder, 0, lines);
         ShardsStored stored = storeShards(holder, relays, file);
         assertThat(stored.getShardIndexesList())
@@ -52,8 +54,19 @@ class DecodeTest extends GridCluster {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 60000", "3, 0", "3, 1", "5, 3000", "32, 3000"})
-    void restoresTheSameBytesFromTheFewestShards(int columnCount, int lineCount) throws Exception {
+    @CsvSource({
+        "2, 60000, true",
+        "2, 60000, false",
+        "3, 0, true",
+        "3, 0, false",
+        "3, 1, true",
+        "5, 3000, true",
+        "32, 3000, true",
+        "32, 3000, false"
+    })
+    void restoresTheSameBytesFromTheFewestShards(int columnCount, int lineCount, boolean hasMemory)
+            throws Exception {
+        holderHasMemory = hasMemory;
         List<Node> nodes = startRelays(3);
         List<Peer> peers = listPeers(nodes);
         ShardsStored stored =

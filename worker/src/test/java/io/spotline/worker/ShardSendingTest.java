@@ -45,8 +45,10 @@ class ShardSendingTest extends GridCluster {
 
     @Test
     void taskSendsEachShardToItsRelayOrToItself() throws Exception {
-        List<Node> nodes = startRelays(5);
-        Node producer = nodes.get(1);
+        List<Node> nodes = new ArrayList<>(startRelays(4));
+        // Without memory, the parity is in a temporary file.
+        Node producer = startNode(config -> config.setFetchBudgetBytes(0));
+        nodes.add(1, producer);
         leaseStripedTask(producer, listPeers(nodes));
 
         producer.session().awaitEvent(PUBLISHING_ATTEMPT_ID);

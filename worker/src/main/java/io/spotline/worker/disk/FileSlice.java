@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
 /** A byte range that stays readable until it is closed, even if its file is deleted. */
 public record FileSlice(OpenFile file, long fileId, long offset, long length)
         implements ReadableSlice {
-    private static final int CHUNK_BYTES = 256 << 10;
+    public static final int CHUNK_BYTES = 256 << 10;
 
     @FunctionalInterface
     public interface ChunkConsumer {

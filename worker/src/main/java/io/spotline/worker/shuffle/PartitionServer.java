@@ -121,7 +121,10 @@ public final class PartitionServer implements AutoCloseable {
                 isAuthenticated = true;
                 // Without this decoder, no input can become a request.
                 context.pipeline()
-                        .addBefore(context.name(), null, new MessageCodec(ReadRequest.parser()));
+                        .addBefore(
+                                context.name(),
+                                null,
+                                new MessageCodec(ReadRequest.parser(), /* sharesBytes= */ true));
             }
         }
 

@@ -1,9 +1,9 @@
 package io.spotline.worker.stripe;
 
 import io.spotline.format.partition.PartitionFile;
+import io.spotline.format.partition.PartitionFile.ByteRange;
 import io.spotline.plan.GridColumns;
 import io.spotline.protocol.message.Codeword;
-import io.spotline.worker.disk.FileSlice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,31 +21,29 @@ final class CodewordLayout {
     /** Saving less padding than this is not worth a request to a holder. */
     private static final long MIN_EXCESS_BYTES = 8 << 10;
 
-    private final List<List<Range>> rangesByShard = new ArrayList<>();
+    private final List<List<ByteRange>> rangesByShard = new ArrayList<>();
     private final long blockBytes;
     private final long codedBytes;
 
-    private record Range(long offset, long length) {}
-
     CodewordLayout(Codeword codeword) {
         int dataCount = codeword.getStripeBytesCount();
-        Deque<Range> omittedRanges = new ArrayDeque<>();
+        Deque<ByteRange> omittedRanges = new ArrayDeque<>();
         long[] keptBytes = new long[dataCount];
         long offset = 0;
         for (int index = 0; index < dataCount; index++) {
             long endOffset = offset + codeword.getStripeBytes(index);
-            Range omitted =
+            ByteRange omitted =
                     codeword.getOmittedBytesCount() == 0
-                            ? new Range(endOffset, 0)
-                            : new Range(
+                            ? new ByteRange(endOffset, 0)
+                            : new ByteRange(
                                     offset + codeword.getOmittedOffsets(index),
                                     codeword.getOmittedBytes(index));
             long restOffset = omitted.offset() + omitted.length();
             rangesByShard.add(
                     new ArrayList<>(
                             List.of(
-                                    new Range(offset, omitted.offset() - offset),
-                                    new Range(restOffset, endOffset - restOffset))));
+                                    new ByteRange(offset, omitted.offset() - offset),
+                                    new ByteRange(restOffset, endOffset - restOffset))));
             omittedRanges.add(omitted);
             keptBytes[index] = endOffset - offset - omitted.length();
             offset = endOffset;
@@ -61,14 +59,15 @@ final class CodewordLayout {
         }
     }
 
-    private static void fillShard(List<Range> shard, long freeBytes, Deque<Range> omittedRanges) {
+    private static void fillShard(
+            List<ByteRange> shard, long freeBytes, Deque<ByteRange> omittedRanges) {
         for (long restBytes = freeBytes; restBytes > 0 && !omittedRanges.isEmpty(); ) {
-            Range range = omittedRanges.remove();
+            ByteRange range = omittedRanges.remove();
             long byteCount = Math.min(restBytes, range.length());
-            shard.add(new Range(range.offset(), byteCount));
+            shard.add(new ByteRange(range.offset(), byteCount));
             if (byteCount < range.length()) {
                 omittedRanges.addFirst(
-                        new Range(range.offset() + byteCount, range.length() - byteCount));
+                        new ByteRange(range.offset() + byteCount, range.length() - byteCount));
             }
             restBytes -= byteCount;
         }
@@ -92,7 +91,7 @@ final class CodewordLayout {
         Arrays.stream(stripeBytes).forEach(codeword::addStripeBytes);
         if (Arrays.stream(stripeBytes).anyMatch(byteCount -> byteCount > maxBytes)) {
             for (int column = 0; column < columnCount; column++) {
-                Range omitted =
+                ByteRange omitted =
                         findFewestBuckets(bucketBytes[column], stripeBytes[column] - maxBytes);
                 codeword.addOmittedOffsets(omitted.offset()).addOmittedBytes(omitted.length());
             }
@@ -114,8 +113,8 @@ final class CodewordLayout {
     }
 
     /** Returns the bytes of the fewest adjacent buckets that have at least {@code minBytes}. */
-    private static Range findFewestBuckets(long[] bucketBytes, long minBytes) {
-        Range best = new Range(0, 0);
+    private static ByteRange findFewestBuckets(long[] bucketBytes, long minBytes) {
+        ByteRange best = new ByteRange(0, 0);
         int bestCount = Integer.MAX_VALUE;
         long offset = 0;
         long length = 0;
@@ -125,7 +124,7 @@ final class CodewordLayout {
             while (length >= minBytes) {
                 if (last - first < bestCount) {
                     bestCount = last - first;
-                    best = new Range(offset, length);
+                    best = new ByteRange(offset, length);
                 }
                 offset += bucketBytes[first];
                 length -= bucketBytes[first++];
@@ -147,10 +146,7 @@ final class CodewordLayout {
         return codedBytes;
     }
 
-    SliceSequence getDataShard(FileSlice file, int shardIndex) {
-        return new SliceSequence(
-                rangesByShard.get(shardIndex).stream()
-                        .map(range -> file.getRange(range.offset(), range.length()))
-                        .toList());
+    ShardContent getDataShard(CodingStorage blocks, int shardIndex) {
+        return new ShardContent(blocks, rangesByShard.get(shardIndex));
     }
 }

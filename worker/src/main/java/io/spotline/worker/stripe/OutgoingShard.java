@@ -1,5 +1,6 @@
 package io.spotline.worker.stripe;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.spotline.protocol.message.ShardChunk;
 import java.io.IOException;
@@ -35,19 +36,21 @@ final class OutgoingShard {
     }
 
     ShardChunk readChunk(int maxBytes) throws IOException {
-        byte[] data = new byte[(int) Math.min(maxBytes, getUnreadBytes())];
-        shard.content().readBytes(offset, ByteBuffer.wrap(data));
-        checksum.update(data);
+        ByteString data = ByteString.EMPTY;
+        for (ByteBuffer part : shard.content().viewBytes(offset, maxBytes)) {
+            data = data.concat(UnsafeByteOperations.unsafeWrap(part));
+            checksum.update(part);
+        }
         ShardChunk.Builder chunk =
                 ShardChunk.newBuilder()
                         .setUploadId(uploadId)
                         .setOffset(offset)
-                        .setData(UnsafeByteOperations.unsafeWrap(data))
+                        .setData(data)
                         .setChecksum((int) checksum.getValue());
         if (offset == 0) {
             chunk.setHeader(shard.header());
         }
-        offset += data.length;
+        offset += data.size();
         return chunk.build();
     }
 }

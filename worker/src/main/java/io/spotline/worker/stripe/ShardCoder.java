@@ -1,14 +1,11 @@
 package io.spotline.worker.stripe;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import io.spotline.worker.disk.FileSlice;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
-/** Applies the erasure code to ranges of files, one window at a time. */
+/** Applies the erasure code to shards, one window at a time. */
 final class ShardCoder {
     private static final int TOTAL_WINDOW_BYTES = 2 << 20;
 
@@ -18,15 +15,18 @@ final class ShardCoder {
      * Fills {@code outputs} with the product of {@code matrix} and {@code inputs}. An input
      * continues with zeros after its end.
      */
-    static void multiplySlices(
-            int[][] matrix, List<SliceSequence> inputs, List<SliceSequence> outputs)
+    static void multiplyShards(
+            int[][] matrix, List<ShardContent> inputs, List<ShardContent> outputs)
             throws IOException {
-        long length = outputs.stream().mapToLong(SliceSequence::getLength).max().orElse(0);
+        long length = outputs.stream().mapToLong(ShardContent::getLength).max().orElse(0);
         if (length == 0) {
             return;
         }
+        // Large windows save system calls, and small ones stay in the processor's cache.
         long maxWindowBytes =
-                Math.min(length, TOTAL_WINDOW_BYTES / (inputs.size() + outputs.size()));
+                inputs.getFirst().storage() instanceof CodingStorage.InHeap
+                        ? MatrixMultiplier.TILE_BYTES
+                        : Math.min(length, TOTAL_WINDOW_BYTES / (inputs.size() + outputs.size()));
         int windowBytes =
                 (int) Math.ceilDiv(maxWindowBytes, MatrixMultiplier.TILE_BYTES)
                         * MatrixMultiplier.TILE_BYTES;
@@ -35,8 +35,7 @@ final class ShardCoder {
         MatrixMultiplier multiplier = new MatrixMultiplier(matrix, inputs.size());
         for (long offset = 0; offset < length; offset += windowBytes) {
             for (int index = 0; index < inputWindows.length; index++) {
-                int byteCount =
-                        inputs.get(index).readBytes(offset, ByteBuffer.wrap(inputWindows[index]));
+                int byteCount = inputs.get(index).readBytes(offset, inputWindows[index]);
                 Arrays.fill(inputWindows[index], byteCount, windowBytes, (byte) 0);
             }
             multiplier.multiplyArrays(
@@ -45,12 +44,5 @@ final class ShardCoder {
                 outputs.get(index).writeBytes(offset, ByteBuffer.wrap(outputWindows[index]));
             }
         }
-    }
-
-    @SuppressWarnings("ByteBufferBackingArray") // readChunks wraps a whole array.
-    static long hashSlice(FileSlice slice) throws IOException {
-        HashStream64 hash = Hashing.xxh3_64().hashStream();
-        slice.readChunks((_, chunk) -> hash.putBytes(chunk.array(), 0, chunk.limit()));
-        return hash.getAsLong();
     }
 }

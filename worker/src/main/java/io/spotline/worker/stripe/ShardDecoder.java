@@ -39,9 +39,10 @@ public final class ShardDecoder {
                 shardsByIndex.put(entry.getKey(), FileSlice.openFile(entry.getValue()));
             }
             Codeword codeword = shards.header().getCodeword();
-            try (FileSlice blocks = FileSlice.createFile(file, shards.layout().getBlockBytes())) {
+            try (FileSlice slice = FileSlice.createFile(file, shards.layout().getBlockBytes())) {
+                CodingStorage blocks = new CodingStorage.InFile(slice);
                 restoreBlocks(shards.layout(), shardsByIndex, blocks);
-                if (ShardCoder.hashSlice(blocks) != codeword.getBlockHash()) {
+                if (blocks.computeHash() != codeword.getBlockHash()) {
                     throw new CorruptPartitionException(
                             "the decoded blocks have an incorrect hash");
                 }
@@ -59,7 +60,9 @@ public final class ShardDecoder {
     }
 
     private static void restoreBlocks(
-            CodewordLayout layout, SortedMap<Integer, FileSlice> shardsByIndex, FileSlice blocks)
+            CodewordLayout layout,
+            SortedMap<Integer, FileSlice> shardsByIndex,
+            CodingStorage blocks)
             throws IOException {
         for (Map.Entry<Integer, FileSlice> entry :
                 shardsByIndex.headMap(layout.getDataCount()).entrySet()) {
@@ -72,11 +75,14 @@ public final class ShardDecoder {
                         .filter(index -> !shardsByIndex.containsKey(index))
                         .boxed()
                         .toList();
-        ShardCoder.multiplySlices(
+        ShardCoder.multiplyShards(
                 ReedSolomon.createDecodingMatrix(inputIndexes, missingIndexes),
                 shardsByIndex.values().stream()
                         .limit(layout.getDataCount())
-                        .map(SliceSequence::new)
+                        .map(
+                                shard ->
+                                        new ShardContent(
+                                                new CodingStorage.InFile(shard), 0, shard.length()))
                         .toList(),
                 missingIndexes.stream().map(index -> layout.getDataShard(blocks, index)).toList());
     }

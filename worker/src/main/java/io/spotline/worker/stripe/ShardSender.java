@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,10 @@ public final class ShardSender {
     private static final long MAX_ACTIVE_BYTES = 64 << 20;
     private static final int MAX_ACTIVE_FILE_COUNT = 64;
 
+    // A 32nd of the heap, with the default budget for fetches.
+    private static final int HEAP_BUDGET_DIVISOR = 8;
+
+    private final Semaphore heapBudget;
     private final FetchContext context;
     private final NetworkMeter networkMeter;
     private final Map<QueueKey, RelayQueue> queuesByKey = new HashMap<>();
@@ -56,6 +61,8 @@ public final class ShardSender {
     public ShardSender(FetchContext context, NetworkMeter networkMeter) {
         this.context = context;
         this.networkMeter = networkMeter;
+        long heapBytes = context.memory().getBudgetBytes() / HEAP_BUDGET_DIVISOR;
+        heapBudget = new Semaphore(Math.clamp(heapBytes, 0, Integer.MAX_VALUE));
     }
 
     /** Starts to send a task's file. {@code readyListener} runs in a later action of the loop. */
@@ -123,7 +130,7 @@ public final class ShardSender {
         }
         EncodedFile file = null;
         try {
-            file = new EncodedFile(context.partitions(), source, upload.relays);
+            file = new EncodedFile(context.partitions(), heapBudget, source, upload.relays);
             file.encodeParity();
         } catch (IOException e) {
             LOG.info("Cannot encode partition {}: {}", id, e.toString());

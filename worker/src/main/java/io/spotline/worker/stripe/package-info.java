@@ -3,6 +3,6 @@
  *
  * <p>{@link io.spotline.worker.stripe.ShardSender} is confined to the worker loop, and {@link
  * io.spotline.worker.stripe.ShardDecoder} blocks its caller. Coding never runs on the loop, and its
- * memory does not depend on a file's size. Shards of different codewords are never combined.
+ * memory is bounded. Shards of different codewords are never combined.
  */
 package io.spotline.worker.stripe;
