@@ -45,7 +45,7 @@ final class Content {
             return;
         }
         // The last word is filled with a byte that adds no varying bit and no symbol.
-        Arrays.fill(bytes, length, length + Long.BYTES, bytes[length - 1]);
+        Arrays.fill(bytes, length, length + SymbolPacker.ALIGNMENT_BYTES, bytes[length - 1]);
         if (context.isProbe) {
             nibbleSymbols.chooseSymbols(bytes, length);
             byteSymbols.chooseSymbols(bytes, length);
