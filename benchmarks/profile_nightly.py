@@ -38,7 +38,7 @@ CATEGORIES = {
     "gc": r"WorkerThread::run|VMThread::run",
     "inflate": r"libdeflate|source/(Gzip|Isal|Zlib)",
     "parse": r"spotline/(genomics|\w+/source|api/(LineReader|TabFields))",
-    "compression": r"zstd|lz4|partition/(column/|BlockEncod|BitPacking)",
+    "compression": r"zstd|lz4|format/column|partition/(Block(En|De)cod|BitPacking)",
     "digests": r"hash4j|CRC32C",
     "cut": r"Copier|CutOperator|CopyBudget|HeapSizes",
     "codecs": r"spotline/\w+/(codec/(?!Bytes\.)|sink)|Codec",
