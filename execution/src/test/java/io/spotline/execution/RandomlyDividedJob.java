@@ -12,7 +12,7 @@ import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputDigests;
-import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.SideOutput;
@@ -25,9 +25,8 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,6 +39,8 @@ public class RandomlyDividedJob implements LoadedJob {
     private final LoadedJob job;
     private final long seed;
     private final AtomicInteger pieceCount = new AtomicInteger();
+
+    private record Input(TaskSpec spec, List<MemorySegment> extracts) {}
 
     private record StoredPiece(
             MemorySegment blocks, InputDigests digests, long recordCount, SideOutput sideOutput) {}
@@ -87,33 +88,25 @@ public class RandomlyDividedJob implements LoadedJob {
                 cuts.headSet(Positions.END).stream()
                         .map(first -> Positions.createRange(first, cuts.higher(first)))
                         .toList();
-        List<Path> extractFiles = new ArrayList<>();
-        if (isKeyed && random.nextBoolean()) {
-            long inputCount =
-                    stage.getInputsList().stream()
-                            .filter(input -> input.getKind() == InputKind.INPUT_KIND_SHUFFLE)
-                            .count();
-            while (extractFiles.size() < inputCount * ranges.size()) {
-                extractFiles.add(createFile(environment));
+        List<Input> inputs = Collections.nCopies(ranges.size(), new Input(task, List.of()));
+        if (Positions.hasExtracts(stage) && random.nextBoolean() && !ranges.isEmpty()) {
+            Input source = inputs.getFirst();
+            if (random.nextBoolean()) {
+                // An attempt that reads extracts is divided again.
+                List<PositionRange> rest =
+                        List.of(Positions.createRange(cuts.first(), Positions.END));
+                source = extractInputs(source, stage, rest, environment).getFirst();
             }
-            if (job.extractInputs(task, environment, ranges, extractFiles).isEmpty()) {
-                extractFiles.clear();
-            }
+            inputs = extractInputs(source, stage, ranges, environment);
         }
         List<StoredPiece> pieces = new ArrayList<>();
         for (int index = 0; index < ranges.size(); index++) {
-            TaskSpec.Builder spec = task.toBuilder().setRange(ranges.get(index));
-            Attempt attempt =
-                    new Attempt(environment, createFile(environment), spec.build(), pieces);
-            for (int input = 0; input < extractFiles.size() / ranges.size(); input++) {
-                attempt.extracts.put(
-                        input, readBlocks(extractFiles.get(input * ranges.size() + index)));
-                spec.setInputs(
-                        input, Positions.restrictBuckets(task.getInputs(input), ranges.get(index)));
-            }
+            TaskSpec spec = inputs.get(index).spec.toBuilder().setRange(ranges.get(index)).build();
+            Attempt attempt = new Attempt(environment, createFile(environment), spec, pieces);
+            attempt.extracts = inputs.get(index).extracts;
             attempt.boundaryCount = random.nextInt(4);
             attempt.requestBoundary();
-            attempt.storePiece(job.runTask(spec.build(), attempt));
+            attempt.storePiece(job.runTask(spec, attempt));
         }
         for (int index = 1; index < pieces.size(); index++) {
             if (pieces.get(index - 1).digests.getBeforeEnd()
@@ -127,6 +120,33 @@ public class RandomlyDividedJob implements LoadedJob {
         Attempt head = new Attempt(environment, environment.getOutputFile(), task, pieces);
         head.gate.lowerEnd(cuts.first());
         return job.runTask(task, head);
+    }
+
+    /** Returns the input of each of {@code ranges}, which is {@code source} without extracts. */
+    private List<Input> extractInputs(
+            Input source, Stage stage, List<PositionRange> ranges, TaskEnvironment environment)
+            throws TaskFailedException, IOException {
+        List<Path> files = new ArrayList<>();
+        while (files.size() < Positions.countExtractedInputs(stage) * ranges.size()) {
+            files.add(createFile(environment));
+        }
+        Attempt extractor =
+                new Attempt(environment, environment.getOutputFile(), source.spec, List.of());
+        extractor.extracts = source.extracts;
+        if (job.extractInputs(source.spec, extractor, ranges, files).isEmpty()) {
+            return Collections.nCopies(ranges.size(), source);
+        }
+        List<Input> inputs = new ArrayList<>();
+        for (PositionRange range : ranges) {
+            TaskSpec.Builder spec = source.spec.toBuilder().setRange(range).clearExtracts();
+            List<MemorySegment> extracts = new ArrayList<>();
+            for (int index = inputs.size(); index < files.size(); index += ranges.size()) {
+                extracts.add(readBlocks(files.get(index)));
+                spec.addExtracts(LocationUpdate.getDefaultInstance());
+            }
+            inputs.add(new Input(Positions.restrictInputs(spec.build(), stage), extracts));
+        }
+        return inputs;
     }
 
     private static Path createFile(TaskEnvironment environment) throws IOException {
@@ -144,7 +164,7 @@ public class RandomlyDividedJob implements LoadedJob {
         final Path outputFile;
         final PositionGate gate;
         final List<StoredPiece> pieces;
-        final Map<Integer, MemorySegment> extracts = new HashMap<>();
+        List<MemorySegment> extracts = List.of();
         int boundaryCount;
 
         Attempt(
@@ -202,16 +222,14 @@ public class RandomlyDividedJob implements LoadedJob {
 
         @Override
         public List<MemorySegment> getInputSegments(int inputIndex) {
-            return extracts.containsKey(inputIndex)
+            return inputIndex < extracts.size()
                     ? List.of(extracts.get(inputIndex))
                     : super.getInputSegments(inputIndex);
         }
 
         @Override
         public int[] getSegmentTaskIndexes(int inputIndex) {
-            return extracts.containsKey(inputIndex)
-                    ? null
-                    : super.getSegmentTaskIndexes(inputIndex);
+            return inputIndex < extracts.size() ? null : super.getSegmentTaskIndexes(inputIndex);
         }
 
         @Override

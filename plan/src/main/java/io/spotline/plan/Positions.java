@@ -5,6 +5,7 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.TaskSpec;
 
@@ -70,6 +71,23 @@ public final class Positions {
     public static PositionRange computeKeyRange(InputRange input) {
         long width = KEY_POSITION_COUNT / input.getBucketCount();
         return createRange(width * input.getFirstBucket(), width * input.getEndBucket());
+    }
+
+    /** Returns whether a stage's reader, and not a later step, reads {@code input}. */
+    public static boolean isMainInput(StageInput input) {
+        return input.getKind() == InputKind.INPUT_KIND_NARROW
+                || input.getKind() == InputKind.INPUT_KIND_SHUFFLE;
+    }
+
+    /** Returns whether an attempt of {@code stage} extracts the input of the ranges it releases. */
+    public static boolean hasExtracts(Stage stage) {
+        return stage.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY
+                || stage.getDivision() == DivisionKind.DIVISION_KIND_BY_OFFSET;
+    }
+
+    /** Returns the number of a range's extracts, which replace the first inputs of the stage. */
+    public static int countExtractedInputs(Stage stage) {
+        return (int) stage.getInputsList().stream().filter(Positions::isMainInput).count();
     }
 
     /** Returns {@code spec} with only the buckets that can hold the keys of its range. */

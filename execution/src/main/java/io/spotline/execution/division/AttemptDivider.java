@@ -43,6 +43,7 @@ public final class AttemptDivider {
     private final TaskSpec spec;
     private final AdjustableRange gate;
     private final boolean isKeyed;
+    private final boolean hasExtracts;
     private final long step;
     private @Nullable RateEstimator rate;
     private long startNanos;
@@ -71,7 +72,7 @@ public final class AttemptDivider {
     }
 
     /** The positions from the current item to the end, and the time that they need. */
-    private record Remainder(long first, long end, double nanos, long stallNanos) {
+    private record Remainder(long first, long end, int itemWidth, double nanos, long stallNanos) {
         long getPositionAt(double fraction) {
             return first + Math.round(fraction * (double) (end - first));
         }
@@ -83,6 +84,7 @@ public final class AttemptDivider {
         this.gate = gate;
         step = Positions.getStep(spec.getLayout());
         isKeyed = stage.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY;
+        hasExtracts = Positions.hasExtracts(stage);
         positionCount =
                 isKeyed
                         ? Positions.computeKeyRange(spec.getInputs(0)).getEnd()
@@ -153,29 +155,35 @@ public final class AttemptDivider {
                 return null;
             }
             rate = new RateEstimator(start);
+            positionCount = Math.max(positionCount, gate.getPositionCount());
         }
         Progress now = gate.getProgress();
         long end = Math.min(gate.getEndPosition(), positionCount);
         if (now.position() >= end && positionCount > 0) {
-            return new Remainder(end, end, 0, 0);
+            return new Remainder(end, end, 1, 0, 0);
         }
         double nanosPerPosition = rate.addSample(now);
         if (positionCount == 0) {
             return null;
         }
-        double nanos = nanosPerPosition * (end - now.position() - 0.5);
+        double nanos =
+                nanosPerPosition
+                        * Math.max(0.5 * now.width(), end - now.position() - 0.5 * now.width());
         long stallNanos = rate.measureStallNanos(now);
         return new Remainder(
                 now.position(),
                 end,
+                now.width(),
                 isKeyed && stallNanos > 0
                         ? Math.min(nanos, STALLED_KEY_FACTOR * (double) stallNanos)
                         : nanos,
                 stallNanos);
     }
 
+    /** Later items are assumed to be as wide as the current one. */
     private long countLaterSteps(Remainder remainder) {
-        return Math.max(0, Math.ceilDiv(remainder.end, step) - remainder.first / step - 1);
+        long stepCount = Math.ceilDiv(remainder.end, step) - remainder.first / step;
+        return Math.max(0, Math.ceilDiv(stepCount, remainder.itemWidth) - 1);
     }
 
     private AttemptProgress describeProgress(Remainder remainder) {
@@ -183,7 +191,7 @@ public final class AttemptDivider {
                 .setAttemptId(spec.getAttemptId())
                 .setRemainingMicros(NANOSECONDS.toMicros((long) remainder.nanos))
                 .setDivisibleCount(countLaterSteps(remainder))
-                .setPositionCount(isKeyed ? 0 : positionCount)
+                .setPositionCount(hasExtracts ? 0 : positionCount)
                 .setRestartMicros(restartMicros)
                 .setStalledMicros(NANOSECONDS.toMicros(remainder.stallNanos))
                 .build();
@@ -200,7 +208,8 @@ public final class AttemptDivider {
         if (remainder != null && countLaterSteps(remainder) > 0) {
             ranges = releaseRanges(remainder, request);
         }
-        if ((isKeyed || SequentialSplits.isSpooled(spec.getSplitsList())) && !ranges.isEmpty()) {
+        if ((hasExtracts || SequentialSplits.isSpooled(spec.getSplitsList()))
+                && !ranges.isEmpty()) {
             // The leader must know the new end before a result that shows it.
             reportSplit(ranges, false);
             host.extractInputs(ranges, extracted -> reportSplit(extracted, true));
@@ -233,7 +242,9 @@ public final class AttemptDivider {
                 (double) remainder.stallNanos > request.getKeptFraction() * remainder.nanos;
         long requestedEnd = remainder.getPositionAt(isStalled ? 0 : request.getKeptFraction());
         PositionRange released =
-                gate.lowerEnd(Math.min(requestedEnd + step / 2, remainder.end - 1) & -step);
+                gate.lowerEnd(
+                        Math.min(requestedEnd + step / 2, remainder.end - remainder.itemWidth)
+                                & -step);
         List<ReleasedRange> ranges = new ArrayList<>();
         if (released.getFirst() == released.getEnd()) {
             return ranges;

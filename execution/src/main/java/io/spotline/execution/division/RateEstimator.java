@@ -25,7 +25,7 @@ final class RateEstimator {
         Progress oldest = samples.removeFirst();
         while (!samples.isEmpty()
                 && sample.nanos() - samples.getFirst().nanos() >= WINDOW_NANOS
-                && sample.position() - samples.getFirst().position() > 1) {
+                && sample.position() - samples.getFirst().position() > sample.width()) {
             oldest = samples.removeFirst();
         }
         samples.addFirst(oldest);
@@ -48,6 +48,7 @@ final class RateEstimator {
 
     /** The current item counts as half done. */
     private static double computeNanosPerPosition(Progress from, Progress to) {
-        return (double) (to.nanos() - from.nanos()) / (to.position() - from.position() + 0.5);
+        return (double) (to.nanos() - from.nanos())
+                / (to.position() - from.position() + 0.5 * to.width());
     }
 }

@@ -28,12 +28,13 @@ public interface LoadedJob extends AutoCloseable {
     /** Finds and saves the access points of the sequential splits of {@code task}. */
     void scanSource(TaskSpec task, TaskEnvironment environment) throws TaskFailedException;
 
-    /** Returns the number of positions of a task of a BY_ORDINAL stage. Writes no output. */
+    /** Returns the number of ordinals or offsets of a task. Writes no output. */
     long countPositions(TaskSpec task, TaskEnvironment environment) throws TaskFailedException;
 
     /**
-     * For a task of a BY_KEY stage, writes the entries of each of the consecutive {@code ranges} to
-     * a file of its own. {@code files} and the result have those of the first input first.
+     * For a task of a BY_KEY or BY_OFFSET stage, writes the input of each of the consecutive {@code
+     * ranges} to a file of its own. {@code files} and the result have those of the first input
+     * first.
      */
     List<PartitionInfo> extractInputs(
             TaskSpec task,

@@ -4,11 +4,11 @@ import io.spotline.api.Emitter;
 import io.spotline.api.FlatMapFunction;
 import io.spotline.api.InputFormat;
 import io.spotline.execution.shuffle.EntryLayout;
+import io.spotline.execution.task.InputBlocks;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.Codec;
-import io.spotline.format.codec.Codecs;
 import io.spotline.format.parquet.read.ParquetInput;
 import io.spotline.format.source.CsvFormat;
 import io.spotline.format.source.InputSplits;
@@ -19,8 +19,6 @@ import io.spotline.format.source.SourceReader;
 import io.spotline.format.source.TextFormat;
 import io.spotline.format.source.TsvFormat;
 import io.spotline.plan.SourceSplits;
-import io.spotline.protocol.message.InputKind;
-import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.InputSplit;
 import java.io.IOException;
 import java.util.List;
@@ -91,15 +89,7 @@ public final class StageReaders {
 
     /** Reads the plain records of all NARROW and SHUFFLE inputs. */
     public static <T> StageReader<T> createRecordReader(Class<T> type) {
-        return (context, output) -> {
-            TaskContext task = context.task();
-            for (int index = 0; index < task.getStage().getInputsCount(); index++) {
-                InputKind kind = task.getStage().getInputs(index).getKind();
-                if (kind == InputKind.INPUT_KIND_NARROW || kind == InputKind.INPUT_KIND_SHUFFLE) {
-                    readInput(task, index, Codecs.getCodec(type), null, output);
-                }
-            }
-        };
+        return new StoredReader<>(type, null);
     }
 
     /** Reads the values of the shuffle at input 0, and sorts only if their order requires it. */
@@ -108,8 +98,7 @@ public final class StageReaders {
         if (layout.hasOrder() || !layout.isHashed()) {
             return KeyedReaders.createSortedReader(key);
         }
-        return (context, output) ->
-                readInput(context.task(), 0, Codecs.getCodec(key.recordType()), layout, output);
+        return new StoredReader<>(key.recordType(), layout);
     }
 
     /** Decodes plain records or, if there is a {@code layout}, the values of entries. */
@@ -119,48 +108,11 @@ public final class StageReaders {
             Codec<T> codec,
             @Nullable EntryLayout layout,
             Operator<T> output) {
-        List<SegmentReader> segments = task.openInput(inputIndex);
-        int[] taskIndexes = task.getEnvironment().getSegmentTaskIndexes(inputIndex);
-        if (taskIndexes == null) {
-            readSegments(task, segments, codec, layout, output);
-            return;
-        }
-        for (int first = 0, end = 0; first < segments.size(); first = end) {
-            while (end < segments.size() && taskIndexes[end] == taskIndexes[first]) {
-                end++;
-            }
-            readByBucket(
-                    task,
-                    segments.subList(first, end),
-                    task.getTask().getInputs(inputIndex),
-                    codec,
-                    layout,
-                    output);
-        }
-    }
-
-    /**
-     * Reads the segments of one partition in the order in which a single file has their records.
-     */
-    private static <T> void readByBucket(
-            TaskContext task,
-            List<SegmentReader> segments,
-            InputRange range,
-            Codec<T> codec,
-            @Nullable EntryLayout layout,
-            Operator<T> output) {
         ObjIntConsumer<byte[]> decoder = createDecoder(task, codec, layout, output);
-        byte[] block = new byte[0];
-        for (int bucket = range.getFirstBucket(); bucket < range.getEndBucket(); bucket++) {
-            for (SegmentReader segment : segments) {
-                while (segment.hasBlockOf(bucket)) {
-                    int length = segment.getRawLength();
-                    block = segment.readBlock(block);
-                    decoder.accept(block, length);
-                }
-            }
+        InputBlocks blocks = new InputBlocks(task, inputIndex);
+        while (blocks.readNextBlock()) {
+            decoder.accept(blocks.getBytes(), blocks.getLength());
         }
-        segments.forEach(SegmentReader::checkFullyRead);
     }
 
     public static <T> void readSegments(

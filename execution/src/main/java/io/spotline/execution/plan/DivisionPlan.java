@@ -1,8 +1,16 @@
 package io.spotline.execution.plan;
 
+import io.spotline.execution.division.InputExtractor;
 import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.shuffle.EntryLayout;
+import io.spotline.execution.task.OffsetInput;
+import io.spotline.execution.task.TaskContext;
 import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.PositionRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +32,15 @@ record DivisionPlan(
         int cutIndex,
         Class<?> cutType,
         List<EntryLayout> keyLayouts) {
+    /** The runs of an earlier job end at ordinals. */
+    static final int MIN_OFFSETS_PLAN_VERSION = 5;
+
     /** What has a position. */
     enum Gate {
         /** The keys of the reader. */
         KEYS,
+        /** The stored records of the reader, by their offsets. */
+        OFFSETS,
         /** The records that enter the operator at {@code gateIndex}. */
         RECORDS,
         /** The batches of the pipe at {@code gateIndex}. */
@@ -79,9 +92,38 @@ record DivisionPlan(
                 : Operation.State.ORDINAL;
     }
 
+    DivisionPlan withGate(Gate newGate) {
+        return new DivisionPlan(newGate, gateIndex, digestedType, cutIndex, cutType, keyLayouts);
+    }
+
+    boolean isGateInReader() {
+        return gate == Gate.KEYS || gate == Gate.OFFSETS;
+    }
+
     DivisionKind getKind() {
-        return gate == Gate.KEYS
-                ? DivisionKind.DIVISION_KIND_BY_KEY
-                : DivisionKind.DIVISION_KIND_BY_ORDINAL;
+        return switch (gate) {
+            case KEYS -> DivisionKind.DIVISION_KIND_BY_KEY;
+            case OFFSETS -> DivisionKind.DIVISION_KIND_BY_OFFSET;
+            case RECORDS, BATCHES -> DivisionKind.DIVISION_KIND_BY_ORDINAL;
+        };
+    }
+
+    /** See {@link io.spotline.execution.loader.LoadedJob#extractInputs}. */
+    List<PartitionInfo> writeExtracts(
+            TaskContext task, List<PositionRange> ranges, List<Path> files) throws IOException {
+        if (gate == Gate.OFFSETS) {
+            return new OffsetInput(task).writeExtracts(ranges, files);
+        }
+        List<PartitionInfo> extracts = new ArrayList<>();
+        for (int index = 0; index < keyLayouts.size(); index++) {
+            extracts.addAll(
+                    InputExtractor.extractRanges(
+                            task,
+                            index,
+                            keyLayouts.get(index),
+                            ranges,
+                            files.subList(index * ranges.size(), (index + 1) * ranges.size())));
+        }
+        return extracts;
     }
 }

@@ -6,11 +6,9 @@ import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.capture.BranchValues;
 import io.spotline.execution.capture.CapturedValues;
 import io.spotline.execution.capture.Readers;
-import io.spotline.execution.division.InputExtractor;
 import io.spotline.execution.external.Dependencies;
 import io.spotline.execution.external.ReadProbes;
 import io.spotline.execution.loader.LoadedJob;
-import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.TaskAbortException;
 import io.spotline.execution.task.TaskContext;
@@ -312,7 +310,7 @@ public final class PlannedJob implements LoadedJob {
         if (!stage.reader().code().allowsExtracts(task)) {
             return List.of();
         }
-        List<EntryLayout> layouts = Objects.requireNonNull(stage.division()).keyLayouts();
+        DivisionPlan division = Objects.requireNonNull(stage.division());
         List<PartitionInfo> extracts = new ArrayList<>();
         runInContext(
                         stage,
@@ -320,17 +318,7 @@ public final class PlannedJob implements LoadedJob {
                         environment,
                         context -> {
                             try {
-                                for (int index = 0; index < layouts.size(); index++) {
-                                    extracts.addAll(
-                                            InputExtractor.extractRanges(
-                                                    context,
-                                                    index,
-                                                    layouts.get(index),
-                                                    ranges,
-                                                    files.subList(
-                                                            index * ranges.size(),
-                                                            (index + 1) * ranges.size())));
-                                }
+                                extracts.addAll(division.writeExtracts(context, ranges, files));
                             } catch (IOException exception) {
                                 context.recordIoFailure(exception);
                             } catch (TaskAbortException _) { // The context has recorded it.

@@ -12,6 +12,7 @@ import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.operator.OutputFactory;
 import io.spotline.execution.operator.StageReader;
 import io.spotline.execution.operator.StageReaders;
+import io.spotline.execution.operator.StoredReader;
 import io.spotline.execution.plan.DivisionPlan.Gate;
 import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.RangeEnvironment;
@@ -20,6 +21,7 @@ import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.DeepCopiers;
 import io.spotline.plan.Positions;
 import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageInput;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -61,6 +63,28 @@ record PlannedStage(
         return new PlannedStage(newStage, reader, operators, output, division, content);
     }
 
+    /** Moves the gate into the reader, if the stage's records are those of one stored input. */
+    PlannedStage withOffsets() {
+        List<StageInput> inputs = stage.getInputsList();
+        if (division == null
+                || division.gate() != Gate.RECORDS
+                || division.gateIndex() > 0
+                || !(reader.code() instanceof StoredReader)
+                || stage.hasGather()
+                || inputs.stream().filter(Positions::isMainInput).count() != 1
+                || !Positions.isMainInput(inputs.getFirst())) {
+            return this;
+        }
+        DivisionPlan plan = division.withGate(Gate.OFFSETS);
+        return new PlannedStage(
+                stage.toBuilder().setDivision(plan.getKind()).build(),
+                reader,
+                operators,
+                output,
+                plan,
+                content);
+    }
+
     record Step<F>(String name, int sideInputIndex, F code) {
         OperatorContext createContext(
                 TaskContext task, @Nullable PositionGate gate, boolean isBehindCut) {
@@ -83,10 +107,7 @@ record PlannedStage(
                         ? range.getGate()
                         : runStep > 1 ? new PositionGate(task.getTask()) : null;
         SideOutputCollector sideOutput = task.getSideOutput();
-        if (sideOutput != null
-                && gate != null
-                && division != null
-                && division.gate() != Gate.KEYS) {
+        if (sideOutput != null && gate != null && division != null && !division.isGateInReader()) {
             gate.setRangeListener(sideOutput::setInRange);
         }
         Chain chain = new Chain(task, interceptOutput, gate);
@@ -288,7 +309,10 @@ record PlannedStage(
         void readRecords() {
             currentName = reader.name();
             OperatorContext context =
-                    reader.createContext(task, findGate(Gate.KEYS, 0), /* isBehindCut= */ false);
+                    reader.createContext(
+                            task,
+                            division != null && division.isGateInReader() ? gate : null,
+                            /* isBehindCut= */ false);
             Operator<Object> first = interceptOutput.apply(links.getFirst().operator);
             if (reader.code() instanceof FusedReader fused) {
                 fused.readRecords(context, first, interceptOutput);

@@ -100,6 +100,9 @@ final class Planner {
                 planner.planNode(node);
             }
         }
+        if (planVersion >= DivisionPlan.MIN_OFFSETS_PLAN_VERSION) {
+            planner.stages.replaceAll(PlannedStage::withOffsets);
+        }
         return planner.stages;
     }
 

@@ -4,8 +4,8 @@ import io.spotline.protocol.message.PositionRange;
 
 /** The positions of a running attempt, as other threads see and change them. */
 public interface AdjustableRange {
-    /** The position of the current item at {@code nanos}. */
-    record Progress(long nanos, long position) {}
+    /** The position of the current item at {@code nanos}, and the number that it occupies. */
+    record Progress(long nanos, long position, int width) {}
 
     /** Makes the attempt finish a piece before its next position. */
     void requestBoundary();
@@ -17,6 +17,9 @@ public interface AdjustableRange {
     PositionRange lowerEnd(long requestedEnd);
 
     long getEndPosition();
+
+    /** Returns the end of the task's offsets once the attempt has started, and otherwise 0. */
+    long getPositionCount();
 
     /** Returns the first item's progress; its position is -1 until there is one. */
     Progress getStart();

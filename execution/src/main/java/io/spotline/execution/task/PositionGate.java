@@ -35,6 +35,11 @@ public final class PositionGate implements AdjustableRange {
     @SuppressWarnings("UnusedVariable") // Accessed through POSITION.
     private long position = -1;
 
+    /** Only for estimates, so other threads read it without synchronization. */
+    private int itemWidth = 1;
+
+    private volatile long positionCount;
+
     // Confined to the task's thread.
     private long admittedPosition = -1;
     private boolean isPassed;
@@ -47,7 +52,7 @@ public final class PositionGate implements AdjustableRange {
     private long endPosition;
     private boolean isClosed;
     private boolean isBoundaryRequested;
-    private Progress start = new Progress(0, -1);
+    private Progress start = new Progress(0, -1, 1);
 
     public PositionGate(TaskSpec spec) {
         this(Positions.getLeasedRange(spec), Positions.getStep(spec.getLayout()));
@@ -79,6 +84,12 @@ public final class PositionGate implements AdjustableRange {
         return true;
     }
 
+    /** Like {@link #admitPosition}, for an item that occupies {@code width} positions. */
+    public boolean admitItem(long nextPosition, int width) {
+        itemWidth = width;
+        return admitPosition(nextPosition);
+    }
+
     private boolean admitUnderLock(long nextPosition) {
         long stepStart = nextPosition & -step;
         boolean startsStep = admittedPosition >= 0 && stepStart > admittedPosition;
@@ -91,7 +102,7 @@ public final class PositionGate implements AdjustableRange {
                 return false;
             }
             if (admittedPosition < 0) {
-                start = new Progress(System.nanoTime(), nextPosition);
+                start = new Progress(System.nanoTime(), nextPosition, itemWidth);
             }
             isBoundary = isBoundaryRequested && startsStep;
             isBoundaryRequested &= !isBoundary;
@@ -128,6 +139,15 @@ public final class PositionGate implements AdjustableRange {
     public void setRangeListener(Consumer<Boolean> listener) {
         rangeListener = listener;
         listener.accept(firstPosition == 0);
+    }
+
+    public void setPositionCount(long count) {
+        positionCount = count;
+    }
+
+    @Override
+    public long getPositionCount() {
+        return positionCount;
     }
 
     public InputDigester getInputDigester() {
@@ -184,7 +204,9 @@ public final class PositionGate implements AdjustableRange {
     @Override
     public synchronized Progress getProgress() {
         return new Progress(
-                System.nanoTime(), isClosed ? endPosition : (long) POSITION.getOpaque(this));
+                System.nanoTime(),
+                isClosed ? endPosition : (long) POSITION.getOpaque(this),
+                itemWidth);
     }
 
     /** If the step exceeds 1, {@code listener} runs before the first item of each later step. */

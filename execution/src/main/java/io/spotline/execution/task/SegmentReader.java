@@ -5,6 +5,7 @@ import io.spotline.format.codec.Bytes;
 import io.spotline.format.partition.BlockReader;
 import io.spotline.format.partition.CorruptPartitionException;
 import java.lang.foreign.MemorySegment;
+import java.util.function.IntConsumer;
 
 /** A {@link BlockReader} that polls for cancellation and aborts the task on a corrupt block. */
 public final class SegmentReader {
@@ -51,6 +52,18 @@ public final class SegmentReader {
     public void skipBucketsBefore(int bucketIndex) {
         try {
             while (blocks.hasBlock() && blocks.getBucketIndex() < bucketIndex) {
+                blocks.skipBlock();
+            }
+        } catch (CorruptPartitionException exception) {
+            throw recordCorruption(exception);
+        }
+    }
+
+    /** Skips all remaining blocks without verifying them, and passes on their raw lengths. */
+    public void skipBlocks(IntConsumer lengthConsumer) {
+        try {
+            while (blocks.hasBlock()) {
+                lengthConsumer.accept(blocks.getRawLength());
                 blocks.skipBlock();
             }
         } catch (CorruptPartitionException exception) {

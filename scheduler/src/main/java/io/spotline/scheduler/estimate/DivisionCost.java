@@ -22,6 +22,14 @@ public record DivisionCost(double movedSeconds, double outputSeconds, double set
     /** Extracting, encoding and decoding, which an undivided task does not need. */
     private static final double CODEC_SECONDS_PER_BYTE = 5e-9;
 
+    /** Decoding the records before a range. */
+    private static final double SCAN_SECONDS_PER_BYTE = 2e-9;
+
+    /** Returns the time that each end spends on one transfer of the input of {@code task}. */
+    public static double estimateSendSeconds(Task task, CopyCostEstimator.CopyCost network) {
+        return task.stage.inputEdges.estimateFetchBytes(task) * network.secondsPerByte() / 2;
+    }
+
     public static DivisionCost estimateCost(Task task, CopyCostEstimator.CopyCost network) {
         StageRun stage = task.stage;
         double inputBytes = stage.inputEdges.estimateTaskBytes(task);
@@ -32,7 +40,9 @@ public record DivisionCost(double movedSeconds, double outputSeconds, double set
         double setupSeconds = ROUND_TRIPS_SECONDS;
         if (stage.plan.getDivision() == DivisionKind.DIVISION_KIND_BY_ORDINAL) {
             // Each attempt fetches and scans the task's whole input.
-            setupSeconds += task.getRestartMicros() / 1e6 + inputBytes * network.secondsPerByte();
+            setupSeconds +=
+                    Math.max(task.getRestartMicros() / 1e6, inputBytes * SCAN_SECONDS_PER_BYTE)
+                            + estimateSendSeconds(task, network);
         }
         StageGrid grid = stage.copies.grid;
         if (grid != null && task.publishesRuns()) {

@@ -287,6 +287,17 @@ public final class InputEdges {
                 : meanTaskBytes;
     }
 
+    /** Returns the bytes that an attempt of the whole {@code task} receives, without broadcasts. */
+    public double estimateFetchBytes(Task task) {
+        return stage.plan.hasSource()
+                ? estimateTaskBytes(task)
+                : estimateShuffleBytes() / stage.layout.getTaskCount()
+                        + (double)
+                                findNarrowPartitions(task).stream()
+                                        .mapToLong(partition -> partition.storedBytes)
+                                        .sum();
+    }
+
     /** Returns the grid of the first input that is read from relays, if any. */
     public @Nullable StageGrid findInputGrid() {
         for (Edge edge : wideEdges) {

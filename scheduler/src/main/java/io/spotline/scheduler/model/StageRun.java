@@ -417,8 +417,7 @@ public final class StageRun {
 
     /** Returns whether an attempt with extracts needs no other input. */
     public boolean readsOnlyExtracts() {
-        return plan.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY
-                && !inputEdges.hasSideInput();
+        return Positions.hasExtracts(plan) && !inputEdges.hasSideInput();
     }
 
     public boolean isCompleted() {

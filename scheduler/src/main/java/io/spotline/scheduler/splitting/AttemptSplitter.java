@@ -1,5 +1,6 @@
 package io.spotline.scheduler.splitting;
 
+import io.spotline.plan.Positions;
 import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.SplitRequest;
@@ -333,8 +334,7 @@ public final class AttemptSplitter {
     /** Returns whether the attempt is about to report its progress. */
     private boolean requestCountIfDue(Attempt attempt, boolean hasBacklog) {
         Task task = attempt.task;
-        if (task.stage.plan.getDivision() == DivisionKind.DIVISION_KIND_BY_KEY
-                || task.getPositionCount() > 0) {
+        if (Positions.hasExtracts(task.stage.plan) || task.getPositionCount() > 0) {
             return true;
         }
         double minAgeMicros =
@@ -508,8 +508,7 @@ public final class AttemptSplitter {
                 || !(task.stage.inputEdges.hasNarrowEdge() || isSequential(task))) {
             return MAX_PART_COUNT;
         }
-        double sendMicros =
-                1e6 * task.stage.inputEdges.estimateTaskBytes(task) * network.secondsPerByte() / 2;
+        double sendMicros = 1e6 * DivisionCost.estimateSendSeconds(task, network);
         double attemptCount = Math.sqrt(candidate.remainingMicros / Math.max(1, sendMicros));
         return (int) Math.min(MAX_PART_COUNT, attemptCount - task.attempts.size());
     }

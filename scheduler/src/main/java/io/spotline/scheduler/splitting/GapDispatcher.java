@@ -1,6 +1,7 @@
 package io.spotline.scheduler.splitting;
 
 import io.spotline.plan.Positions;
+import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.scheduler.dispatch.LeaseManager;
 import io.spotline.scheduler.dispatch.SlotForecast;
@@ -163,6 +164,7 @@ public final class GapDispatcher {
                                 gap.estimatedMicros() / MIN_PART_MICROS);
         if (partCount < 2
                 || !gap.extracts().isEmpty()
+                || task.stage.plan.getDivision() != DivisionKind.DIVISION_KIND_BY_KEY
                 || !task.stage.readsOnlyExtracts()
                 || !task.stage.isDivisible()) {
             return List.of(gap);

@@ -275,12 +275,13 @@ public record JobProfile(String name, List<StageProfile> stages, double deadline
         }
         return switch (division) {
             case "none" -> DivisionKind.DIVISION_KIND_NONE;
+            case "offset" -> DivisionKind.DIVISION_KIND_BY_OFFSET;
             case "ordinal" -> DivisionKind.DIVISION_KIND_BY_ORDINAL;
             case String name when name.equals("key") && readsShuffle ->
                     DivisionKind.DIVISION_KIND_BY_KEY;
             default ->
                     throw new IllegalArgumentException(
-                            "stage %d has division='%s'; expected none, ordinal, or key with a shuffle input"
+                            "stage %d has division='%s'; expected none, offset, ordinal, or key with a shuffle input"
                                     .formatted(stageIndex, division));
         };
     }

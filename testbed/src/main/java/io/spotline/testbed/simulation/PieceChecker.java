@@ -182,7 +182,8 @@ final class PieceChecker {
             require(
                     extract.isExtract
                             && extract.getOutput() == cluster.getPartition(spec.getKey())
-                            && spec.getExtractsCount() == extract.stage.countShuffleInputs()
+                            && spec.getExtractsCount()
+                                    == Positions.countExtractedInputs(extract.stage.plan)
                             && extract.range.getFirst() <= spec.getRange().getFirst()
                             && extract.range.getEnd() >= spec.getRange().getEnd(),
                     "%s does not hold the input of the attempt that reads it",

@@ -2,6 +2,7 @@ package io.spotline.testbed.simulation;
 
 import io.spotline.execution.task.AdjustableRange;
 import io.spotline.plan.Positions;
+import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.PositionRange;
 import java.util.Objects;
 
@@ -18,7 +19,7 @@ final class SimulatedGate implements AdjustableRange {
     private int minItemIndex;
     private int endItemIndex;
     private double startClockSeconds = Double.POSITIVE_INFINITY;
-    private Progress start = new Progress(0, -1);
+    private Progress start = new Progress(0, -1, 1);
     private boolean isBoundaryRequested;
     private boolean isClosed;
 
@@ -60,7 +61,8 @@ final class SimulatedGate implements AdjustableRange {
             start =
                     new Progress(
                             cluster.clock.getNowNanos() + (long) (delaySeconds * 1e9),
-                            items.computePosition(minItemIndex));
+                            items.computePosition(minItemIndex),
+                            1);
         }
     }
 
@@ -123,15 +125,24 @@ final class SimulatedGate implements AdjustableRange {
         return endPosition;
     }
 
+    /** A simulated record has one byte. */
+    @Override
+    public long getPositionCount() {
+        return attempt.partition.stage.plan.getDivision() == DivisionKind.DIVISION_KIND_BY_OFFSET
+                ? items.itemCount
+                : 0;
+    }
+
     @Override
     public Progress getStart() {
-        return hasStarted() ? start : new Progress(0, -1);
+        return hasStarted() ? start : new Progress(0, -1, 1);
     }
 
     @Override
     public Progress getProgress() {
         return new Progress(
                 cluster.clock.getNowNanos(),
-                isClosed ? endPosition : items.computePosition(findCurrentItem()));
+                isClosed ? endPosition : items.computePosition(findCurrentItem()),
+                1);
     }
 }

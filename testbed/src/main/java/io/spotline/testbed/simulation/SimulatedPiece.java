@@ -1,5 +1,6 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PositionRange;
@@ -40,12 +41,14 @@ final class SimulatedPiece extends SimulatedPartition {
                 (long)
                         (sizeFraction
                                 * (isExtract
-                                        ? task.inputBytes / task.stage.countShuffleInputs()
+                                        ? task.inputBytes
+                                                / Positions.countExtractedInputs(task.stage.plan)
                                         : (double) task.storedBytes)),
                 (long)
                         (sizeFraction
                                 * (isExtract
-                                        ? task.inputBytes / task.stage.countShuffleInputs()
+                                        ? task.inputBytes
+                                                / Positions.countExtractedInputs(task.stage.plan)
                                         : (double) task.rawBytes)));
         this.task = task;
         this.pieceId = pieceId;

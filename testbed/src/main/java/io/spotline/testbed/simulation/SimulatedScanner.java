@@ -1,6 +1,7 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.execution.division.AttemptDivider;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.ReleasedRange;
 import io.spotline.protocol.message.WorkerEvent;
 import java.time.Duration;
@@ -77,7 +78,7 @@ final class SimulatedScanner implements AttemptDivider.Host {
         List<SimulatedPiece> extracts = new ArrayList<>();
         for (ReleasedRange range : ranges) {
             ReleasedRange.Builder result = range.toBuilder();
-            for (int count = task.stage.countShuffleInputs(); count > 0; count--) {
+            for (int count = Positions.countExtractedInputs(task.stage.plan); count > 0; count--) {
                 SimulatedPiece extract =
                         cluster.createPiece(
                                 attempt,

@@ -1,8 +1,8 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.plan.Positions;
 import io.spotline.plan.StageLayouts;
 import io.spotline.plan.StageLayouts.InputShape;
-import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.ShardInventory;
 import io.spotline.protocol.message.Stage;
@@ -102,7 +102,7 @@ final class SimulatedStage {
                         .toArray();
         double storedInputFraction =
                 IntStream.range(0, plan.getInputsCount())
-                                .filter(index -> StageProfile.isMainInput(plan.getInputs(index)))
+                                .filter(index -> Positions.isMainInput(plan.getInputs(index)))
                                 .mapToDouble(index -> getInputStage(index).profile.storedBytes())
                                 .sum()
                         / Arrays.stream(inputBytes).sum();
@@ -195,13 +195,6 @@ final class SimulatedStage {
 
     SimulatedStage getInputStage(int inputIndex) {
         return job.stages.get(profile.inputs().get(inputIndex).getStageIndex());
-    }
-
-    int countShuffleInputs() {
-        return (int)
-                profile.inputs().stream()
-                        .filter(input -> input.getKind() == InputKind.INPUT_KIND_SHUFFLE)
-                        .count();
     }
 
     boolean hasSavedCheckpoint() {

@@ -1,5 +1,6 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.Source;
@@ -79,14 +80,9 @@ public record StageProfile(
                 division);
     }
 
-    static boolean isMainInput(StageInput input) {
-        return input.getKind() == InputKind.INPUT_KIND_NARROW
-                || input.getKind() == InputKind.INPUT_KIND_SHUFFLE;
-    }
-
     /** Returns whether no input determines the task count. */
     boolean isSource() {
-        return inputs.stream().noneMatch(StageProfile::isMainInput);
+        return inputs.stream().noneMatch(Positions::isMainInput);
     }
 
     /** Returns whether the stage reads only a fixed sample of each partition, as for a sort. */

@@ -234,7 +234,7 @@ final class TaskRunner {
         }
         // An attempt that starts at an ordinal first reads the records before it.
         double skipSeconds =
-                task.stage.profile.division().isKeyed()
+                Positions.hasExtracts(task.stage.plan)
                         ? 0
                         : firstProgress * task.computeScanSeconds() * timeFactor;
         attempt.slotStartClockSeconds = worker.machine.getTaskClockSeconds();

@@ -1,5 +1,6 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobOptions;
@@ -87,6 +88,10 @@ final class RandomJobs {
         boolean readsShuffle =
                 !inputs.isEmpty() && inputs.getFirst().getKind() == InputKind.INPUT_KIND_SHUFFLE;
         boolean isKeyed = readsShuffle && random.nextInt(4) > 0;
+        boolean hasOffsets =
+                inputs.stream().filter(Positions::isMainInput).count() == 1
+                        && Positions.isMainInput(inputs.getFirst())
+                        && inputs.getFirst().getStageIndex() % 2 == 0;
         RunBoundaries boundaries =
                 chooseElement(
                         random,
@@ -99,7 +104,9 @@ final class RandomJobs {
         return new DivisionProfile(
                         isKeyed
                                 ? DivisionKind.DIVISION_KIND_BY_KEY
-                                : DivisionKind.DIVISION_KIND_BY_ORDINAL,
+                                : hasOffsets
+                                        ? DivisionKind.DIVISION_KIND_BY_OFFSET
+                                        : DivisionKind.DIVISION_KIND_BY_ORDINAL,
                         chooseElement(random, List.of(1, 3, 20, 1000, 100_000)),
                         chooseElement(random, List.of(0.0, 0.3, 0.99)))
                 .withRuns(boundaries);

@@ -3,6 +3,7 @@ package io.spotline.worker.attempt;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.division.AttemptDivider;
 import io.spotline.execution.loader.LoadedJob;
+import io.spotline.plan.Positions;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PositionRange;
@@ -140,7 +141,7 @@ final class InputScanner implements AttemptDivider.Host {
         List<PositionRange> positions = ranges.stream().map(ReleasedRange::getRange).toList();
         List<Path> files = new ArrayList<>();
         SourceSpool spool = source.getSpool();
-        int inputCount = spool != null ? 1 : job.countShuffleInputs(spec);
+        int inputCount = spool != null ? 1 : Positions.countExtractedInputs(job.getStage(spec));
         for (int count = inputCount * ranges.size(); count > 0; count--) {
             files.add(partitions.allocateFile(PartitionId.fromKey(spec.getKey())));
         }

@@ -428,13 +428,6 @@ public final class WorkerJob {
                 ReadPriority.READ_PRIORITY_REBUILD);
     }
 
-    public int countShuffleInputs(TaskSpec task) {
-        return (int)
-                getStage(task).getInputsList().stream()
-                        .filter(input -> input.getKind() == InputKind.INPUT_KIND_SHUFFLE)
-                        .count();
-    }
-
     private void releaseSharedFetches(int stageIndex) {
         for (SharedInput key : List.copyOf(sharedFetches.keySet())) {
             if (key.stageIndex() == stageIndex) {
