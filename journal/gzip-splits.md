@@ -85,6 +85,9 @@ Each run had new JVMs, and all of Spotline's runs on one file gave the same sum.
 
 The second series had the same data from another seed. Its third round had fewer free cores than slots, which hardly slows a reader with one thread. The store delivered 1.01 to 1.03 times the file.
 
+On an idle machine of the same kind, `measure_gzip.py` reads a local file on 8 workers of 3 slots. Alternating, 0.4.0 took 39.0, 40.1, 41.3 and 41.6 s, and commit 91d005bf
+10.7, 10.8, 10.9 and 11.3 s: 3.8 times as fast, and 3.5 times for the worst pair (measured).
+
 | `map` that sleeps 60 microseconds per read (one run each, two passes) | Wall seconds | ÷ ideal (164.2 s) | Store bytes ÷ file |
 | --- | --- | --- | --- |
 | No faults (measured) | 175.3 | 1.07 | 1.01 |

@@ -28,3 +28,12 @@ In 0.4.0 a side file's bytes were a broadcast partition. Each worker held them t
 | The same beside 256 MiB | 1.66, 1.97, 2.62 | |
 
 In the two slow runs of 48 workers, the leader had quarantined the worker that reads the store, for broken links.
+
+## False reports of broken links
+
+A full link loses packets, so a response is sometimes silent for a retransmission timeout. The reader then repeated its request through a forwarder, which answered first,
+and reported the link as broken. Three such reports quarantine a worker. A chunk has other holders, and the download asks them after 3 s, so it is no longer repeated on another route.
+Three runs then had no quarantine, and took 53.0, 57.9 and 74.4 s against 22.4 to 23.0 s for one worker, at load averages of 66, 112 and 204.
+
+Those runs also downloaded the reference again for the short commands. The first guess was that the cache had expired. The worker had restarted instead:
+the upload of a dependency record had started the JDK's thread for timeouts from a task, so it counted as a leak of every job with a command. A worker now starts that thread itself.

@@ -23,6 +23,7 @@ class JobLeakIT extends WorkerFaultFixture {
         startClusterWithOneWorker("--memory=256m");
         List<String> workerIds = listWorkerIds();
 
+        runJob(Fault.FUTURE_WITH_TIMEOUT);
         // Together, their thread-local values are twice the heap.
         for (int jobIndex = 0; jobIndex < 16; jobIndex++) {
             runJob(Fault.THREAD_LOCAL);
@@ -33,6 +34,7 @@ class JobLeakIT extends WorkerFaultFixture {
         awaitExit(Long.parseLong(Files.readString(getControlFile("child")).strip()));
 
         assertThat(listWorkerIds()).isEqualTo(workerIds);
+        assertThat(readWorkerLog(FIRST_WORKER)).doesNotContain("ignore interrupts");
     }
 
     @Test

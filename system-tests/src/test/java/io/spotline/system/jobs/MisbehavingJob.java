@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Writes the numbers 0 to 7. The task of {@link #BAD_NUMBER} first performs the {@code fault}. */
@@ -29,6 +30,7 @@ public final class MisbehavingJob implements Job {
         SEGMENTATION_FAULT,
         KILL,
         THREAD_LOCAL,
+        FUTURE_WITH_TIMEOUT,
         INTERRUPTIBLE_THREAD,
         ENDLESS_THREAD,
         BLOCKED_COMMON_POOL,
@@ -82,6 +84,8 @@ public final class MisbehavingJob implements Job {
                 loopForever();
             }
             case THREAD_LOCAL -> CACHE.set(new Object[] {CACHE, new byte[THREAD_LOCAL_BYTES]});
+            case FUTURE_WITH_TIMEOUT ->
+                    new CompletableFuture<>().completeOnTimeout(0, 1, TimeUnit.MILLISECONDS).join();
             case INTERRUPTIBLE_THREAD ->
                     Thread.ofPlatform().start(() -> awaitInterrupt(control.resolve("interrupted")));
             case ENDLESS_THREAD -> Thread.ofPlatform().start(MisbehavingJob::loopForever);

@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +56,9 @@ public final class LeakMonitor {
         this.slots = slots;
         this.supervisor = supervisor;
         isRestartAllowed = supervisor.isPresent();
+        // The JDK's thread for timeouts never ends, and would belong to the first job that uses
+        // one.
+        CompletableFuture.delayedExecutor(0, TimeUnit.SECONDS, Runnable::run).execute(() -> {});
     }
 
     /** A draining worker must keep serving its partitions, and is about to end anyway. */
