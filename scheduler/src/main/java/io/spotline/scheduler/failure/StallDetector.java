@@ -151,13 +151,22 @@ public final class StallDetector {
                     return "";
                 }
                 reason = "every attempt fails: " + workerFailures.lastMessage;
-            } else if (!worker.reachesStore && worker.load > 0) {
-                reason = WORKER_STORE_OUTAGE;
-            } else if (worker.load > 0) {
+            } else if (!worker.reachesStore) {
+                boolean isAwaited =
+                        worker.load > 0 || (worker.isUploading() && !worker.hasStoreQuarantine);
+                reason = isAwaited ? WORKER_STORE_OUTAGE : reason;
+            } else if (worker.load > 0 || hasTimelyUpload(worker)) {
                 return "";
             }
         }
         return reason;
+    }
+
+    /** A store that refuses all writes is reported by each uploading worker only now and then. */
+    private static boolean hasTimelyUpload(WorkerState worker) {
+        return worker.isUploading()
+                && worker.attemptsById.values().stream()
+                        .anyMatch(attempt -> attempt.isUploading() && !attempt.hasDuplicate());
     }
 
     /** Covers every cause that has no check of its own, so no job stays idle as running. */

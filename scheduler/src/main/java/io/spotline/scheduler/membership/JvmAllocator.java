@@ -404,7 +404,7 @@ public final class JvmAllocator {
     /** Returns whether {@code worker} may restart now. Otherwise it gets no new attempts. */
     private static boolean prepareMove(WorkerState worker, Group donor, Group recipient) {
         worker.isChangingJvm =
-                worker.load > 0
+                worker.isBusy()
                         && !donor.jobs.isEmpty()
                         && donor.getPriority() != recipient.getPriority();
         return !worker.isChangingJvm;
@@ -458,7 +458,7 @@ public final class JvmAllocator {
     private void exchangeSmallWorker(Group group, List<Group> rankedGroups) {
         Optional<WorkerState> smallWorker =
                 group.workers.stream()
-                        .filter(worker -> worker.load == 0 && !canHoldCommand(worker, group))
+                        .filter(worker -> !worker.isBusy() && !canHoldCommand(worker, group))
                         .findFirst();
         if (fleet.hasRestartingWorker || smallWorker.isEmpty()) {
             return;

@@ -20,6 +20,9 @@ public final class WorkerState {
     /** Repeated failures can mean that one large output does not fit on the disk. */
     private static final int FAILING_THRESHOLD = 2;
 
+    /** With one, the cap would be unused whenever a worker's uploads end beside a long task. */
+    private static final int UPLOADS_PER_SLOT = 2;
+
     public final long id;
     public final Peer peer;
 
@@ -188,9 +191,18 @@ public final class WorkerState {
                 && (environmentFault.isEmpty() || !stage.plan.getUsesEnvironment());
     }
 
+    /** Returns whether the worker has an attempt that waits for no other. */
+    public boolean isBusy() {
+        return load > 0 || isUploading();
+    }
+
+    public boolean isUploading() {
+        return uploadCount > 0;
+    }
+
     /** Bounds the parts that wait on the worker's disk, and that its loss would discard. */
     public boolean hasRoomForOutput(StageRun stage) {
-        return !stage.isSink() || uploadCount < slotCount;
+        return !stage.isSink() || uploadCount < UPLOADS_PER_SLOT * slotCount;
     }
 
     /** Returns whether the worker is probably still compiling its data path. */

@@ -93,15 +93,26 @@ class StoreWaitTest {
 
     @Test
     void givesTheSlotOfAnUploadToOtherWorkButNotToFurtherUploads() {
-        List<Lease> leases = startSinkTasks(1, 4);
-        leases.forEach(this::startUpload);
-        assertThat(cluster.leases).containsExactlyElementsOf(leases);
+        startSinkTasks(1, 8).forEach(this::startUpload);
+        List.copyOf(cluster.leases).forEach(this::startUpload);
+        assertThat(cluster.leases).hasSize(3);
 
         cluster.submitChain(8, 2, 2, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
 
         assertThat(cluster.leases)
                 .filteredOn(lease -> lease.task().getKey().getJobId() == 8)
                 .hasSize(2);
+    }
+
+    @Test
+    void reportsAStallWhileTheOnlyUploadingWorkerLacksTheStore() {
+        Lease lease = startSinkTasks(2, 1).getFirst();
+        startUpload(lease);
+
+        cluster.reportEvent(lease.workerId(), WorkerEvent.newBuilder().setStoreReachable(false));
+        advanceSeconds(1);
+
+        assertThat(cluster.createReport().getStallReason()).contains("unreachable");
     }
 
     @Test
