@@ -76,6 +76,7 @@ public final class TaskDispatcher implements JobListener {
                         Comparator.<JobCursor>comparingInt(cursor -> cursor.job.load)
                                 .thenComparingInt(cursor -> cursor.order));
         for (JobRun job : jobs) {
+            job.deferral.observeLoad(fleet.getSlotCount(), outbox.getNowMicros());
             if (!job.runnableStages.isEmpty()) {
                 cursors.add(new JobCursor(job, cursors.size()));
             }
@@ -138,7 +139,7 @@ public final class TaskDispatcher implements JobListener {
                     localTasksByStage.remove(current);
                     continue;
                 }
-                if (current.isSuspended()) {
+                if (current.isSuspended() || job.deferral.isDeferred(current)) {
                     continue;
                 }
                 boolean isReady =

@@ -92,7 +92,7 @@ public final class Attempts {
                         .setPriority(
                                 (stage.isCompleted() ? REBUILD_PRIORITY : 0)
                                         // The tasks of branches start in the order of their leases.
-                                        - (stage.branch == null ? stage.depth : 0));
+                                        + (stage.branch == null ? stage.getOrderRank() : 0));
         stage.inputEdges.describeInputs(task, spec);
         if (stage.plan.hasSource()) {
             SourceSplits.addSplits(stage.plan.getSource(), task.index, spec);

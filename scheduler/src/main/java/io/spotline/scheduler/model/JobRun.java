@@ -34,11 +34,11 @@ public final class JobRun {
     /** A failure that takes longer counts as delayed. */
     private static final long END_TIMEOUT_MICROS = 60_000_000;
 
-    /** Rebuilds first, then the oldest branch, then the stages that are farthest from a sink. */
+    /** Rebuilds first, then the oldest branch, then by {@link StageRun#getOrderRank}. */
     private static final Comparator<StageRun> URGENCY =
             Comparator.<StageRun, Boolean>comparing(stage -> !stage.isCompleted())
                     .thenComparingInt(stage -> stage.branch == null ? -1 : stage.branch.startRank)
-                    .thenComparingInt(stage -> -stage.depth)
+                    .thenComparingInt(StageRun::getOrderRank)
                     .thenComparingInt(stage -> stage.index);
 
     /** Topological. */
@@ -176,6 +176,7 @@ public final class JobRun {
     public long fullDiskMicros = Long.MAX_VALUE;
 
     public final DiskSchedule diskSchedule = new DiskSchedule();
+    public final StageDeferral deferral = new StageDeferral(this);
 
     /** The job to which this one has left the disks. Until its end, no work is started. */
     public @Nullable JobRun awaitedJob;

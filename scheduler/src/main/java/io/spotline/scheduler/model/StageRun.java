@@ -385,6 +385,19 @@ public final class StageRun {
         return plan.getOutputKind() == OutputKind.OUTPUT_KIND_SINK;
     }
 
+    /** Returns whether the stage's tasks send output to the object store. */
+    public boolean writesOutput() {
+        return isSink() || plan.getWritesSegments();
+    }
+
+    /**
+     * Stages with a lower rank run first: sinks, whose uploads then overlap other work, and then
+     * the stages that are farthest from a sink.
+     */
+    public int getOrderRank() {
+        return isSink() && !isCompleted() ? -Integer.MAX_VALUE : -depth;
+    }
+
     /** Returns whether the stage's inputs stay in use until the job ends, for a later job. */
     public boolean keepsInputs() {
         return (isSink() || plan.getStartsFileOutput())
@@ -395,7 +408,7 @@ public final class StageRun {
 
     /** Returns whether the stage's tasks read or write the object store. */
     public boolean usesStore() {
-        return isSink() || plan.getWritesSegments() || !plan.getSource().getGlob().isEmpty();
+        return writesOutput() || !plan.getSource().getGlob().isEmpty();
     }
 
     /** Returns whether the stage's tasks probably wait for the store in their slots. */

@@ -270,6 +270,7 @@ public final class JobProgress {
         }
         stage.progress.startMicros = timeMicros;
         stage.resolveLayout(record.getLayout());
+        job.deferral.addStage(stage);
         ledger.updateStage(stage);
         if (stage.isRetained()) {
             job.retainedStages.add(stage);

@@ -89,6 +89,7 @@ public final class RangeAssigner {
                 && stage.inputEdges.findInputGrid() != null
                 && !stage.inputEdges.blocksAllTasks()
                 && !stage.isSuspended()
+                && !stage.job.deferral.isDeferred(stage)
                 && !CheckpointPolicy.isWaitingForCheckpoint(stage);
     }
 
