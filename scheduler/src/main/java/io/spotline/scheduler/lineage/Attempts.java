@@ -245,7 +245,6 @@ public final class Attempts {
         }
         attempt.earlierSlotMicros = attempt.getSlotMicros(outbox.getNowMicros());
         attempt.setSlotEnd(outbox.getNowMicros());
-        attempt.isOverdue = false;
         uploads.addUpload(attempt, byteCount);
         updateBlocking(attempt);
         attempt.listDuplicates().stream()
