@@ -48,7 +48,7 @@ public final class CompiledScript {
             }
             return new CompiledScript(Optimizer.optimizeOutputs(outputs));
         } catch (StackOverflowError _) {
-            throw new QueryException("the script is nested too deeply");
+            throw new QueryException(QueryException.NESTING_MESSAGE);
         }
     }
 

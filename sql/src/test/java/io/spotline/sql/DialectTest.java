@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.execution.loader.LoadedJob;
+import io.spotline.execution.local.LocalRunner;
+import io.spotline.format.partition.Compression;
 import io.spotline.protocol.message.StageIdentity;
 import io.spotline.sql.parse.SqlException;
 import java.nio.file.Path;
@@ -129,6 +131,17 @@ class DialectTest {
     }
 
     @Test
+    void refusesOversizedQueriesWithThePosition() {
+        for (String values :
+                List.of(
+                        "id::BIGINT, ".repeat(130) + "1",
+                        "(".repeat(100_000) + "1" + ")".repeat(100_000))) {
+            assertThatThrownBy(() -> checker.queryLines("SELECT " + values + " FROM t1"))
+                    .hasMessageStartingWith("line 2, column 1: ");
+        }
+    }
+
+    @Test
     void treatsParametersAndNamesAsData() throws Exception {
         String text = "'; DROP \"x\" */ \\u0022 \n$n";
         CompiledScript script =
@@ -200,6 +213,24 @@ class DialectTest {
         checker.assertSameRows(query);
         assertThat(checker.compileScript(query, Map.of()).explainPlans())
                 .containsOnlyOnce("window by");
+    }
+
+    /** The partition exceeds the memory budget, so each cursor reads it from disk. */
+    @Test
+    void computesWindowsOverAPartitionOnDisk() throws Exception {
+        String query =
+                """
+                SELECT i, sum(i % 7) OVER (), sum(i) OVER w, rank() OVER w, cume_dist() OVER w, lead(i, 3000) OVER v, lag(i) OVER v,
+                  min(i * 7919 % 1009) OVER (v ROWS BETWEEN 2000 PRECEDING AND 5 PRECEDING),
+                  sum(i) OVER (ORDER BY i / 3 RANGE BETWEEN 2 FOLLOWING AND 9 FOLLOWING)
+                FROM generate_series(1, 40000) g(i) WINDOW w AS (ORDER BY i / 3), v AS (ORDER BY i)""";
+        LocalRunner.Options smallSlot = new LocalRunner.Options(1, 256 << 10, Compression.NONE);
+
+        QueryChecker.assertRows(
+                checker.queryLines(checker.compileScript(query, Map.of()), smallSlot),
+                checker.queryDuckDb(query),
+                /* isOrdered= */ false,
+                query);
     }
 
     @Test

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The table functions and COPY. */
@@ -56,6 +57,48 @@ class FileTablesTest {
 
         assertThat(checker.queryLines("SELECT * FROM read_csv('ROOT/a.csv')"))
                 .containsExactly("[\"1.200\",\"0,5\",\"2310009E13\"]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+        chr1;1;30~chr1;2;31~ | header | 1 | 2
+        gene;2023;2024~a;5;6~ | header | 1 | 2
+        a;b~1;2~;~3;4~ | skip_empty_rows | 2 | 3
+        """)
+    void refusesAnAmbiguousCsvFileWithoutItsOption(
+            String lines, String option, int countIfTrue, int countIfFalse) throws Exception {
+        Files.writeString(directory.resolve("a.csv"), lines.replace('~', '\n'));
+        String query = "SELECT count(*) FROM read_csv('ROOT/a.csv'%s)";
+
+        assertThatThrownBy(() -> checker.queryLines(query.formatted("")))
+                .hasMessageContaining(option + " => false");
+        assertThat(checker.queryLines(query.formatted(", " + option + " => true")))
+                .containsExactly("[" + countIfTrue + "]");
+        assertThat(checker.queryLines(query.formatted(", " + option + " => false")))
+                .containsExactly("[" + countIfFalse + "]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(1), (NULL), (3)) v(a)",
+                "('x'), (NULL)) v(a)",
+                "('x', 1), ('', 2), (NULL, NULL), ('', NULL)) v(a, b)"
+            })
+    void readsBackTheNullsAndEmptyTextsOfCopy(String values) throws Exception {
+        String query = "SELECT * FROM (VALUES " + values;
+        checker.runScript(
+                checker.compileScript("COPY (" + query + ") TO 'a.csv'", Map.of()),
+                QueryChecker.DEFAULT_OPTIONS,
+                directory.resolve("out"));
+
+        assertThat(
+                        checker.queryLines(
+                                "SELECT * FROM read_csv('ROOT/out/a', skip_empty_rows => false)"))
+                .isEqualTo(checker.queryLines(query));
     }
 
     @Test
@@ -105,6 +148,7 @@ class FileTablesTest {
                         () ->
                                 checker.queryLines(
                                         "SELECT clock FROM read_parquet('ROOT/a.parquet')"))
+                .hasMessageStartingWith("line 2, column 1: ")
                 .hasMessageContaining("TIME is unsupported");
     }
 
@@ -144,7 +188,7 @@ class FileTablesTest {
         assertThat(
                         checker.queryLines(
                                 "SELECT id, s, d::DECIMAL(7, 2), day FROM read_csv('ROOT/out/text')"))
-                .isEqualTo(checker.queryLines("SELECT id, nullif(s, ''), d, day FROM t1"));
+                .isEqualTo(checker.queryLines("SELECT id, s, d, day FROM t1"));
         assertThat(checker.queryDuckDb("FROM read_json('ROOT/out/objects/*.json.gz')"))
                 .isEqualTo(checker.queryDuckDb("SELECT id, s, items FROM t1"));
     }

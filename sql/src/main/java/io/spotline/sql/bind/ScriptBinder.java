@@ -39,8 +39,13 @@ public final class ScriptBinder {
                 new ScriptBinder(
                         new Context(script, parameters, tableFunctions, new IdentityHashMap<>()));
         for (Statement statement : script.getStatements()) {
-            binder.scope =
-                    binder.context.bindAt(statement.query(), () -> binder.bindStatement(statement));
+            try {
+                binder.scope =
+                        binder.context.bindAt(
+                                statement.query(), () -> binder.bindStatement(statement));
+            } catch (StackOverflowError _) {
+                throw script.createError(statement.query(), QueryException.NESTING_MESSAGE);
+            }
         }
         return binder.outputs;
     }
@@ -79,7 +84,13 @@ public final class ScriptBinder {
         if (columns.stream().anyMatch(column -> column.type() == SqlType.Scalar.INTERVAL)) {
             throw new QueryException("an interval cannot be a result; add it to a date");
         }
-        outputs.add(new Output(name, format, plan, columns));
+        outputs.add(
+                new Output(
+                        name,
+                        format,
+                        plan,
+                        columns,
+                        message -> context.createError(query, message)));
     }
 
     private static Output.Format bindFormat(Statement.Copy copy) {

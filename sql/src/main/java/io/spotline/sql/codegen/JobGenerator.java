@@ -48,7 +48,7 @@ public final class JobGenerator {
 
     public static byte[] generateJar(List<Output> outputs) throws IOException {
         JobGenerator generator = new JobGenerator();
-        outputs.forEach(generator::addOutput);
+        outputs.forEach(output -> output.locateErrors(() -> generator.addOutput(output)));
         generator.job.define.addJobClass(generator.job.classes, ClassDesc.of(JOB_CLASS_NAME));
         SortedMap<String, byte[]> classFiles = generator.job.classes.getClassFiles();
         addRuntimeClasses(classFiles);
@@ -92,7 +92,8 @@ public final class JobGenerator {
         }
     }
 
-    private void addOutput(Output output) {
+    /** Returns the rows that it writes. */
+    private Rows addOutput(Output output) {
         List<Column> columns = output.columns();
         Rows rows = lowering.lowerPlan(output.plan(), Set.copyOf(columns));
         List<String> names = columns.stream().map(Column::getName).toList();
@@ -151,6 +152,7 @@ public final class JobGenerator {
                             hasHeader ? Formats.formatCsvRow(names, separator) : "",
                             compression);
         }
+        return rows;
     }
 
     private void writeLines(

@@ -151,7 +151,7 @@ record ScanLowering(JobBuilder job, Plan.Scan scan, List<Operand> keyConditions)
                         type,
                         csv.separator(),
                         csv.hasHeader(),
-                        csv.nullMarker());
+                        csv.skipsEmptyRows() ? null : csv.nullMarker());
         return Rows.fromRecords(dataset, type, Parameter.fromRecord(job.classes, type, columns));
     }
 

@@ -13,7 +13,9 @@ public final class Optimizer {
 
     public static List<Output> optimizeOutputs(List<Output> outputs) {
         List<Output> rewritten =
-                Sharing.inlineSingleUses(outputs).stream().map(Optimizer::rewriteOutput).toList();
+                Sharing.inlineSingleUses(outputs).stream()
+                        .map(output -> output.locateErrors(() -> rewriteOutput(output)))
+                        .toList();
         CommonSubplans subplans = new CommonSubplans();
         rewritten.forEach(output -> subplans.countUses(output.plan()));
         KeyFilterPlanner keyFilters = new KeyFilterPlanner();

@@ -1,5 +1,6 @@
 package io.spotline.sql.parse;
 
+import io.spotline.sql.plan.QueryException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -157,6 +158,7 @@ public final class Script {
     /** Parses up to a semicolon or, if {@code isParenthesized}, an unmatched parenthesis. */
     private SqlNode parseQuery(boolean isParenthesized) {
         StringBuilder query = new StringBuilder("\n".repeat(lineCount));
+        int startOffset = peekToken().offset();
         int castDepth = -1;
         for (int depth = 0;
                 !peekToken().matchesText(";")
@@ -193,8 +195,8 @@ public final class Script {
         try {
             return SqlParser.create(query.toString(), CONFIG).parseStmt();
         } catch (SqlParseException exception) {
-            if (exception.getCause() instanceof StackOverflowError error) {
-                throw error;
+            if (exception.getCause() instanceof StackOverflowError) {
+                throw createError(startOffset, QueryException.NESTING_MESSAGE);
             }
             String cause = String.valueOf(exception.getMessage()).lines().findFirst().orElse("");
             Token token =

@@ -10,7 +10,8 @@ public record Table(String glob, Format format, List<StoredColumn> columns, doub
         record Parquet() implements Format {}
 
         /** Without a header, every column must be read. */
-        record Csv(String separator, boolean hasHeader, String nullMarker) implements Format {}
+        record Csv(String separator, boolean hasHeader, String nullMarker, boolean skipsEmptyRows)
+                implements Format {}
 
         /**
          * Has one column, the record that a method of the runtime reads.

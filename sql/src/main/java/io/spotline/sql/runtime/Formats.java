@@ -41,13 +41,16 @@ public final class Formats {
                         .formatted(value.movePointLeft(exponent).stripTrailingZeros(), exponent);
     }
 
-    /** Null is an empty field, and the empty string is quoted. */
+    /**
+     * Null is an empty field, and the empty string is quoted. So is a lone null, since readers skip
+     * blank lines.
+     */
     public static String formatCsvRow(List<?> values, String separator) {
         StringJoiner row = new StringJoiner(separator);
         for (Object value : values) {
             String text = value == null ? "" : formatValue(value);
             boolean needsQuotes =
-                    (value != null && text.isEmpty())
+                    ((value != null || values.size() == 1) && text.isEmpty())
                             || text.contains(separator)
                             || text.chars()
                                     .anyMatch(code -> code == '"' || code == '\n' || code == '\r');

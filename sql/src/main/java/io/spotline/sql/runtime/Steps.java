@@ -45,17 +45,18 @@ public final class Steps {
         return new ParquetOptions.Keys<>(componentName, rows, getKey);
     }
 
+    /** Without a {@code nullMarker}, a row of only separators is skipped. */
     public static Dataset<Record> readCsv(
             Pipeline pipeline,
             String glob,
             Class<Record> type,
             String separator,
             boolean hasHeader,
-            String nullMarker) {
+            @Nullable String nullMarker) {
         CsvOptions options = CsvOptions.DEFAULT.withSeparator(separator);
         options = hasHeader ? options : options.withoutHeader();
         return pipeline.readCsv(
-                glob, type, nullMarker.isEmpty() ? options : options.withNullMarker(nullMarker));
+                glob, type, nullMarker == null ? options : options.withNullMarker(nullMarker));
     }
 
     public static OutputOptions createOutputOptions(

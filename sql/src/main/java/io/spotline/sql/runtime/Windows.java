@@ -5,14 +5,22 @@ import io.spotline.api.KeyedDataset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Computes window functions over partitions in memory, in time linear in their rows. */
+/**
+ * Computes window functions in time linear in the rows. Only the fold of a frame whose start moves
+ * holds that frame in memory.
+ */
 public final class Windows {
+    // A smaller partition is decoded once, and a larger one by each cursor.
+    private static final int MAX_BUFFERED_ROW_COUNT = 1024;
+
     public enum Kind {
         ROW_NUMBER,
         /** The number of the first row of the frame. */
@@ -32,21 +40,24 @@ public final class Windows {
      * @param comparator compares any row with the current row's bound; null for a row offset
      */
     public record Bound(long offset, @Nullable Comparator<Object> comparator) {
-        /** Returns the index of the first row of the frame, or of the first row after it. */
-        int findIndex(List<Object> rows, int current, int previousIndex, boolean isEnd) {
+        /**
+         * Moves {@code cursor} to the first row of the frame or after it, and returns its index.
+         */
+        private long findIndex(Cursor cursor, Object currentRow, long currentIndex, boolean isEnd) {
             int step = isEnd ? 1 : 0;
             if (comparator == null) {
-                return Math.clamp(
-                        Math.clamp(offset, -rows.size(), rows.size()) + (long) current + step,
-                        0,
-                        rows.size());
+                cursor.advanceTo(Math.min(offset, Long.MAX_VALUE / 2) + currentIndex + step);
+            } else {
+                for (Object row = cursor.advanceTo(0);
+                        row != null && comparator.compare(row, currentRow) < step; ) {
+                    row = cursor.advanceTo(cursor.index + 1);
+                }
             }
-            int index = previousIndex;
-            while (index < rows.size()
-                    && comparator.compare(rows.get(index), rows.get(current)) < step) {
-                index++;
-            }
-            return index;
+            return cursor.index;
+        }
+
+        private boolean isPartitionStart() {
+            return offset == Long.MIN_VALUE;
         }
     }
 
@@ -84,76 +95,137 @@ public final class Windows {
         return partitions.groupByKey(
                 resultType,
                 (_, values, output) -> {
-                    List<Object> rows = new ArrayList<>();
-                    values.forEach(rows::add);
+                    Iterable<Object> rows = bufferIfSmall(values);
                     Frame[] frames = new Frame[calls.length];
                     Arrays.setAll(frames, index -> new Frame((Call) calls[index], rows));
                     @Nullable Object[] results = new Object[calls.length];
-                    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+                    long rowIndex = 0;
+                    for (Object row : rows) {
                         for (int index = 0; index < frames.length; index++) {
-                            results[index] = frames[index].computeResult(rowIndex);
+                            results[index] = frames[index].computeResult(row, rowIndex);
                         }
-                        output.emit(combine.apply(rows.get(rowIndex), results));
+                        output.emit(combine.apply(row, results));
+                        rowIndex++;
                     }
                 });
+    }
+
+    private static Iterable<Object> bufferIfSmall(Iterable<Object> values) {
+        List<Object> rows = new ArrayList<>();
+        for (Object row : values) {
+            if (rows.size() == MAX_BUFFERED_ROW_COUNT) {
+                return values;
+            }
+            rows.add(row);
+        }
+        return rows;
+    }
+
+    /** An index in a partition, which only increases, up to the number of rows. */
+    private static final class Cursor {
+        private final Iterable<Object> rows;
+        private @Nullable Iterator<Object> iterator;
+        private @Nullable Object row;
+        private long index;
+
+        Cursor(Iterable<Object> rows) {
+            this.rows = rows;
+        }
+
+        /** Returns the row at the new index, or null after the last one. */
+        @Nullable Object advanceTo(long targetIndex) {
+            if (iterator == null) {
+                iterator = rows.iterator();
+                row = iterator.next();
+            }
+            for (; index < targetIndex && row != null; index++) {
+                row = iterator.hasNext() ? iterator.next() : null;
+            }
+            return row;
+        }
     }
 
     /** The frame of one call, which only moves forward. */
     private static final class Frame {
         private final Call call;
-        private final List<Object> rows;
-        private int start;
-        private int end;
+        private final Cursor startCursor;
+        private final Cursor endCursor;
+        private final Cursor argumentCursor;
+        private long start;
+        private long end;
         private long startCount = 1;
         // For the rows before middle, the fold of each row up to there, from the last row down.
         private final List<@Nullable Object> suffixFolds = new ArrayList<>();
-        private int middle;
-        // The fold of the rows from middle to foldedEnd.
+        private long middle;
+        // The fold of the rows from middle to foldedEnd and, if the start can move, their
+        // arguments.
         private @Nullable Object tailFold;
-        private int foldedEnd;
+        private final List<@Nullable Object> tailArguments = new ArrayList<>();
+        private long foldedEnd;
 
-        Frame(Call call, List<Object> rows) {
+        Frame(Call call, Iterable<Object> rows) {
             this.call = call;
-            this.rows = rows;
+            startCursor = new Cursor(rows);
+            endCursor = new Cursor(rows);
+            argumentCursor = new Cursor(rows);
         }
 
-        @Nullable Object computeResult(int current) {
-            int previousStart = start;
-            start = call.start.findIndex(rows, current, start, /* isEnd= */ false);
-            end = call.end.findIndex(rows, current, end, /* isEnd= */ true);
+        @Nullable Object computeResult(Object row, long rowIndex) {
+            long previousStart = start;
+            if (!call.start.isPartitionStart()) {
+                start = call.start.findIndex(startCursor, row, rowIndex, /* isEnd= */ false);
+            }
+            if (call.kind != Kind.ROW_NUMBER
+                    && call.kind != Kind.RANK
+                    && call.kind != Kind.DENSE_RANK) {
+                end = call.end.findIndex(endCursor, row, rowIndex, /* isEnd= */ true);
+            }
             return switch (call.kind) {
-                case ROW_NUMBER -> current + 1L;
-                case RANK -> start + 1L;
+                case ROW_NUMBER -> rowIndex + 1;
+                case RANK -> start + 1;
                 case DENSE_RANK -> start == previousStart ? startCount : ++startCount;
-                case COUNT -> (long) Math.max(0, end - start);
-                case NTH -> call.index < end - start ? getArgument(start + (int) call.index) : null;
-                case LAST -> start < end ? getArgument(end - 1) : null;
+                case COUNT -> Math.max(0, end - start);
+                case NTH -> call.index < end - start ? readArgument(start + call.index) : null;
+                case LAST -> start < end ? readArgument(end - 1) : null;
                 case FOLD -> start < end ? computeFold() : null;
             };
         }
 
         private @Nullable Object computeFold() {
             if (start > middle) {
-                suffixFolds.clear();
-                Object fold = null;
-                for (int index = end - 1; index >= start; index--) {
-                    fold = call.merge.apply(getArgument(index), fold);
-                    suffixFolds.add(fold);
-                }
-                middle = end;
-                foldedEnd = end;
-                tailFold = null;
+                foldSuffixes();
             }
-            while (foldedEnd < end) {
-                tailFold = call.merge.apply(tailFold, getArgument(foldedEnd++));
+            for (; foldedEnd < end; foldedEnd++) {
+                Object argument = readArgument(foldedEnd);
+                tailFold = call.merge.apply(tailFold, argument);
+                if (!call.start.isPartitionStart()) {
+                    tailArguments.add(argument);
+                }
             }
             return start == middle
                     ? tailFold
-                    : call.merge.apply(suffixFolds.get(middle - 1 - start), tailFold);
+                    : call.merge.apply(suffixFolds.get((int) (middle - 1 - start)), tailFold);
         }
 
-        private @Nullable Object getArgument(int index) {
-            return call.getArgument.apply(rows.get(index));
+        /** Moves {@code middle} to the end of the frame. */
+        private void foldSuffixes() {
+            for (long index = Math.max(start, foldedEnd); index < end; index++) {
+                tailArguments.add(readArgument(index));
+            }
+            suffixFolds.clear();
+            Object fold = null;
+            while (suffixFolds.size() < end - start) {
+                fold = call.merge.apply(tailArguments.removeLast(), fold);
+                suffixFolds.add(fold);
+            }
+            middle = end;
+            foldedEnd = end;
+            tailFold = null;
+            tailArguments.clear();
+        }
+
+        private @Nullable Object readArgument(long index) {
+            return call.getArgument.apply(Objects.requireNonNull(argumentCursor.advanceTo(index)));
         }
     }
 }

@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -50,9 +51,11 @@ final class CsvTables {
 
     private final Table.Format.Csv format;
     private final Map<String, Scalar> typesByName = new LinkedHashMap<>();
-    // The columns with a blank value, which is null for every type but text.
+    // The columns with a blank or a quoted value. A blank one is null for every type but text.
     private final Set<String> blankValueNames = new HashSet<>();
     private long sampledRowCount;
+    private List<String> firstRow = List.of();
+    private boolean hasEmptyRow;
 
     private CsvTables(Table.Format.Csv format) {
         this.format = format;
@@ -75,13 +78,28 @@ final class CsvTables {
         if (!separator.matches("[^\"\r\n]+")) {
             throw new QueryException("delim must not be empty, a quote or a line break");
         }
+        Optional<String> nullMarker = arguments.findText("nullstr");
+        boolean hasHeader = arguments.getFlag("header", true);
+        boolean skipsEmptyRows = arguments.getFlag("skip_empty_rows", false);
+        if (skipsEmptyRows && (nullMarker.isPresent() || !hasHeader)) {
+            throw new QueryException("skip_empty_rows requires a header, and excludes nullstr");
+        }
         CsvTables tables =
                 new CsvTables(
                         new Table.Format.Csv(
-                                separator,
-                                arguments.getFlag("header", true),
-                                arguments.findText("nullstr").orElse("")));
+                                separator, hasHeader, nullMarker.orElse(""), skipsEmptyRows));
         samples.forEach(tables::addSample);
+        if (!arguments.options().containsKey("header") && tables.mayLackHeader()) {
+            throw new QueryException(
+                    "the first line looks like data: %.100s; add header => false, or header => true if it has the names"
+                            .formatted(firstLine));
+        } else if (tables.hasEmptyRow
+                && hasHeader
+                && nullMarker.isEmpty()
+                && !arguments.options().containsKey("skip_empty_rows")) {
+            throw new QueryException(
+                    "a line has only separators; add skip_empty_rows => true if it is padding, or skip_empty_rows => false if it is a row of nulls");
+        }
         boolean isAllText = arguments.getFlag("all_varchar", false);
         tables.typesByName.replaceAll(
                 (_, type) -> isAllText || type == Scalar.UNKNOWN ? Scalar.VARCHAR : type);
@@ -90,6 +108,36 @@ final class CsvTables {
                         samples.stream().mapToDouble(sample -> sample.text.length()).sum()
                                 / (double) Math.max(1, tables.sampledRowCount));
         return () -> tables.planScan(files.glob(), rowCount);
+    }
+
+    /**
+     * Returns whether a name has its column's type, and none differs from a type other than text.
+     */
+    private boolean mayLackHeader() {
+        boolean hasTypedName = false;
+        for (Map.Entry<String, Scalar> column : typesByName.entrySet()) {
+            String name = column.getKey().strip();
+            if (name.isEmpty() || column.getValue() == Scalar.VARCHAR) {
+                continue;
+            } else if (TextTypes.widenType(column.getValue(), name) != Scalar.VARCHAR) {
+                hasTypedName = true;
+            } else if (column.getValue() != Scalar.UNKNOWN) {
+                return false;
+            }
+        }
+        return hasTypedName;
+    }
+
+    /**
+     * Writers that quote everything write null as {@code ""}, as all do in a file of one column.
+     */
+    private boolean hasQuotedNulls() {
+        return format.nullMarker().isEmpty()
+                && (firstRow.size() == 1 || firstRow.stream().allMatch(CsvTables::isQuoted));
+    }
+
+    private static boolean isQuoted(String markedField) {
+        return markedField.charAt(0) == '"';
     }
 
     private static Sample readSample(FileSplit file) throws IOException {
@@ -132,10 +180,14 @@ final class CsvTables {
                         .build(
                                 CsvRecordHandler.of(builder -> builder.fieldModifier(markQuotes)),
                                 sample.text)) {
-            reader.stream()
-                    .map(CsvRecord::getFields)
-                    .filter(row -> row.stream().anyMatch(field -> !field.substring(1).isBlank()))
-                    .forEach(rows::add);
+            for (CsvRecord record : reader) {
+                List<String> row = record.getFields();
+                if (row.stream().anyMatch(field -> !field.substring(1).isBlank())) {
+                    rows.add(row);
+                } else {
+                    hasEmptyRow |= row.size() > 1 && !rows.isEmpty();
+                }
+            }
         } catch (CsvParseException | IOException exception) {
             throw new MalformedRecordException("cannot parse the start of a file: " + exception);
         }
@@ -145,6 +197,7 @@ final class CsvTables {
         if (rows.isEmpty()) {
             return;
         }
+        firstRow = firstRow.isEmpty() ? rows.getFirst() : firstRow;
         List<String> names =
                 format.hasHeader()
                         ? rows.removeFirst().stream().map(field -> field.substring(1)).toList()
@@ -171,6 +224,9 @@ final class CsvTables {
 
     private void addValue(String name, String markedField) {
         String text = markedField.substring(1);
+        if (isQuoted(markedField) || firstRow.size() == 1) {
+            blankValueNames.add(name);
+        }
         if (markedField.equals(" " + format.nullMarker())) {
             return;
         } else if (text.isBlank()) {
@@ -181,6 +237,10 @@ final class CsvTables {
             typesByName.computeIfPresent(
                     name, (_, type) -> TextTypes.widenType(type, text.strip()));
         }
+    }
+
+    private static Expression replaceEmptyText(Expression text) {
+        return ScalarFunctions.createCall("nullif", List.of(text, Literal.createText("")));
     }
 
     private Plan.Project planScan(String glob, double rowCount) {
@@ -196,17 +256,17 @@ final class CsvTables {
                     Column column = new Column(name, storedType);
                     stored.add(new Table.StoredColumn(name, storedType, true));
                     columns.add(column);
-                    Expression value =
-                            isCast
-                                    ? Casts.castValue(
-                                            ScalarFunctions.createCall(
-                                                    "nullif",
-                                                    List.of(
-                                                            ScalarFunctions.createCall(
-                                                                    "btrim", List.of(column)),
-                                                            Literal.createText(""))),
-                                            type)
-                                    : Casts.fromExternal(column);
+                    Expression value = Casts.fromExternal(column);
+                    if (isCast) {
+                        value =
+                                Casts.castValue(
+                                        replaceEmptyText(
+                                                ScalarFunctions.createCall(
+                                                        "btrim", List.of(column))),
+                                        type);
+                    } else if (type == Scalar.VARCHAR && hasQuotedNulls()) {
+                        value = replaceEmptyText(column);
+                    }
                     outputs.add(
                             new Assignment(
                                     new Column(

@@ -37,7 +37,12 @@ public final class TableFunctions {
                     CsvTables.inspectFiles(
                             InputFiles.listFiles(
                                     store,
-                                    arguments.getGlob("delim", "header", "nullstr", "all_varchar")),
+                                    arguments.getGlob(
+                                            "delim",
+                                            "header",
+                                            "nullstr",
+                                            "all_varchar",
+                                            "skip_empty_rows")),
                             arguments);
             case "read_bam" ->
                     SequencingTables.inspectAlignments(
