@@ -35,7 +35,8 @@ import picocli.CommandLine.Parameters;
 /**
  * The training run of the ahead-of-time caches. This JVM runs a whole cluster, so that it loads the
  * classes of every command; the services end with it. One more worker is a process of its own, and
- * writes {@code worker.aot} to the directory after this JVM has stopped it.
+ * writes {@code worker.aot} to the directory after this JVM has stopped it. A SQL client writes
+ * {@code sql.aot}.
  */
 @Command(name = "train", hidden = true)
 final class TrainCommand implements Callable<Integer> {
@@ -44,7 +45,26 @@ final class TrainCommand implements Callable<Integer> {
     private static final int FILE_COUNT = 4;
     private static final int LINE_COUNT = 20_000;
     private static final int ORDER_COUNT = 400_000;
-    private static final String WORKER_TIMEOUT_SECONDS = "900";
+    private static final String PROCESS_TIMEOUT_SECONDS = "900";
+    private static final String SQL_TABLES =
+            """
+            CREATE VIEW reads AS SELECT i, i % 3 AS sample, 'chr' || (i % 2) AS contig, i::DECIMAL(9, 2) AS depth,
+              DATE '2026-01-01' + i::INT AS day FROM generate_series(1, 100) g(i);
+            COPY (SELECT * FROM reads) TO 'reads.parquet';
+            COPY (SELECT DISTINCT sample, 's' || sample AS name FROM reads) TO 'samples.csv'""";
+    private static final String SQL_QUERY =
+            """
+            CREATE VIEW reads AS SELECT * FROM read_parquet('s3://training/tables/reads');
+            WITH totals AS (
+              SELECT s.name, extract(year FROM day) AS y, count(*) AS n, count(DISTINCT i) AS kinds, avg(depth * (1 - 0.5)) AS mean,
+                sum(CASE WHEN r.contig LIKE 'c%' THEN depth ELSE 0 END) AS total, max(substring(g.name, 1, 2)) AS gene
+              FROM reads r JOIN read_bed('genes.bed') g ON r.contig = g.contig AND i < end_position AND start_position < i
+              LEFT JOIN read_csv('s3://training/tables/samples') s USING (sample)
+              WHERE day BETWEEN '2026-01-01' AND DATE '2026-01-01' + INTERVAL '1' MONTH AND r.contig IN ('chr0', 'chr1')
+                AND EXISTS (SELECT 1 FROM reads o WHERE o.i = r.i AND o.sample = 1) AND depth > (SELECT min(depth) FROM reads)
+              GROUP BY 1, 2 HAVING count(*) > 0)
+            SELECT name, y, n + kinds, round(mean, 2), total::DOUBLE, coalesce(gene, ''), rank() OVER (ORDER BY n) FROM totals
+            UNION ALL SELECT NULL, 1, 2, 3, 4, 'x', 5 ORDER BY 1 LIMIT 10""";
     // Whatever C2 compiles in training, every worker compiles on first use. These thresholds
     // restrict that to the data path.
     private static final String RECORDING_JVM_OPTIONS =
@@ -59,12 +79,17 @@ final class TrainCommand implements Callable<Integer> {
             new LinkedHashMap<>();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         Map<String, String> storeEnvironment = startStore();
         startCluster();
         Process worker = startRecordingWorker(storeEnvironment);
         try {
+            Process sqlClient = startSqlClients(storeEnvironment);
             runJobs();
+            if (sqlClient.waitFor() != 0) {
+                throw new CommandException(
+                        ExitCode.ERROR, "'sql' exited with code " + sqlClient.exitValue());
+            }
         } finally {
             worker.toHandle().destroy();
         }
@@ -104,17 +129,45 @@ final class TrainCommand implements Callable<Integer> {
     }
 
     private Process startRecordingWorker(Map<String, String> storeEnvironment) throws IOException {
+        return startLauncher(
+                storeEnvironment,
+                RECORDING_JVM_OPTIONS,
+                "worker",
+                "--cores=1",
+                "--memory=1g",
+                "--notice=100ms",
+                "--data-directory=worker-process");
+    }
+
+    /** The first client writes the files that the recording one reads. */
+    private Process startSqlClients(Map<String, String> storeEnvironment)
+            throws IOException, InterruptedException {
+        startLauncher(
+                        storeEnvironment,
+                        "",
+                        "sql",
+                        "--output=s3://training/tables",
+                        "-c",
+                        SQL_TABLES)
+                .waitFor();
+        Files.writeString(directory.resolve("genes.bed"), "chr1\t0\t50\ta\n");
+        return startLauncher(
+                storeEnvironment, "-XX:AOTCacheOutput=sql.aot", "sql", "-c", SQL_QUERY);
+    }
+
+    private Process startLauncher(
+            Map<String, String> storeEnvironment, String jvmOptions, String... arguments)
+            throws IOException {
         List<String> command = new ArrayList<>(List.of("timeout", "--foreground", "--signal=KILL"));
-        command.addAll(List.of(WORKER_TIMEOUT_SECONDS, Installation.getLauncher().toString()));
-        command.addAll(List.of("worker", "--cores=1", "--memory=1g", "--notice=100ms"));
-        command.add("--data-directory=worker-process");
+        command.addAll(List.of(PROCESS_TIMEOUT_SECONDS, Installation.getLauncher().toString()));
+        command.addAll(List.of(arguments));
         command.addAll(connectionArguments);
         ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
         Map<String, String> environment = builder.inheritIO().environment();
         environment.keySet().removeIf(name -> name.startsWith("AWS_"));
         environment.putAll(storeEnvironment);
         environment.put("SPOTLINE_AOT", "off");
-        environment.put("SPOTLINE_JVM_OPTIONS", RECORDING_JVM_OPTIONS);
+        environment.put("SPOTLINE_JVM_OPTIONS", jvmOptions);
         return builder.start();
     }
 
