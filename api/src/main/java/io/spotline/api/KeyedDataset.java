@@ -86,7 +86,8 @@ public interface KeyedDataset<K, T> {
     /**
      * Emits one result for each pair of records with equal keys in which each starts before the
      * other ends, so ends are exclusive. The time is linear in the records and the results, however
-     * long or dense the intervals are. Every worker loads about a byte per record of {@code other}.
+     * long or dense the intervals are. Every worker loads a few bytes per record of {@code other},
+     * or all of a {@link #broadcast} one, whatever its size.
      */
     <U, R> Dataset<R> overlapJoin(
             KeyedDataset<K, U> other,

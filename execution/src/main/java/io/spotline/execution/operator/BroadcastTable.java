@@ -1,14 +1,9 @@
 package io.spotline.execution.operator;
 
 import io.spotline.execution.shuffle.EntryBuilder;
-import io.spotline.execution.shuffle.EntryLayout;
-import io.spotline.execution.shuffle.EntrySorter;
-import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.Codecs;
-import io.spotline.format.codec.HeapSizes;
-import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -18,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of a table by key. Immutable, so a worker's tasks can share a broadcast one. */
 interface BroadcastTable<V> {
-    /** The approximate heap cost of a record's index, beyond its encoding, which is sorted. */
-    int RECORD_OVERHEAD_BYTES = 64;
-
     /** Returns the values of the builder's key in value order. */
     List<V> findValues(EntryBuilder key);
 
@@ -53,11 +45,16 @@ interface BroadcastTable<V> {
         TaskContext task = context.task();
         Codec<V> codec = Codecs.getCodec(key.recordType());
         KeyEncoder<K, V> keyEncoder = KeyEncoder.createEncoder(key);
-        Function<V, EntryBuilder> encodeRow = row -> keyEncoder.encodeEntry(row, codec);
+        TableBuilder.Encoding<V> rows =
+                new TableBuilder.Encoding<>(
+                        key.getLayout(),
+                        codec,
+                        keyEncoder::encodeKeyOf,
+                        row -> keyEncoder.encodeEntry(row, codec));
         if (!context.hasPartitionedTable()) {
             long maxHeapBytes = task.getEnvironment().getMemoryBudgetBytes() / 2;
             Supplier<Shared<V>> buildShared =
-                    () -> buildTable(context, key.getLayout(), codec, encodeRow, maxHeapBytes);
+                    () -> new TableBuilder<>(context, rows, maxHeapBytes).buildTable();
             BroadcastTable<V> view;
             do {
                 view = context.getSharedTable(key, buildShared).openView(task);
@@ -65,15 +62,16 @@ interface BroadcastTable<V> {
             return view;
         }
         if (!ResponseCodec.isUsedBy(task)) {
-            return buildTaskTable(context, key.getLayout(), codec, encodeRow);
+            return buildTaskTable(context, rows);
         }
         ResponseCodec<K, V> responseCodec = new ResponseCodec<>(key);
+        Function<Object, EntryBuilder> encodeResponse =
+                response -> responseCodec.encodeEntry(keyEncoder, response);
         BroadcastTable<Object> responses =
                 buildTaskTable(
                         context,
-                        key.getLayout(),
-                        responseCodec,
-                        response -> responseCodec.encodeEntry(keyEncoder, response));
+                        new TableBuilder.Encoding<>(
+                                key.getLayout(), responseCodec, encodeResponse, encodeResponse));
         return entry -> {
             List<Object> values = responses.findValues(entry);
             if (values.isEmpty()) {
@@ -99,75 +97,22 @@ interface BroadcastTable<V> {
     }
 
     private static <V> BroadcastTable<V> buildTaskTable(
-            OperatorContext context,
-            EntryLayout layout,
-            Codec<V> codec,
-            Function<V, EntryBuilder> encodeEntry) {
+            OperatorContext context, TableBuilder.Encoding<V> encoding) {
         TaskContext task = context.task();
         Shared<V> table =
-                buildTable(
-                        new OperatorContext(
-                                task,
-                                context.name(),
-                                context.sideInputIndex() + 1,
-                                null,
-                                context.isBehindCut()),
-                        layout,
-                        codec,
-                        encodeEntry,
-                        task.getEnvironment().getMemoryBudgetBytes() / 8);
+                new TableBuilder<>(
+                                new OperatorContext(
+                                        task,
+                                        context.name(),
+                                        context.sideInputIndex() + 1,
+                                        null,
+                                        context.isBehindCut()),
+                                encoding,
+                                task.getEnvironment().getMemoryBudgetBytes() / 8)
+                        .buildTable();
         if (table instanceof MappedTable<V> mappedTable) {
             task.registerResource(mappedTable::releaseResources);
         }
         return Objects.requireNonNull(table.openView(task));
-    }
-
-    private static long estimateRowBytes(Object row) {
-        return row instanceof ResponseCodec.AbsentKey ? 0 : HeapSizes.estimateBytes(row);
-    }
-
-    private static <V> Shared<V> buildTable(
-            OperatorContext context,
-            EntryLayout layout,
-            Codec<V> codec,
-            Function<V, EntryBuilder> encodeEntry,
-            long maxHeapBytes) {
-        EntrySorter sorter = new EntrySorter(context.task(), layout);
-        long[] heapBytes = {0};
-        // The key function runs on each worker, so it must not count.
-        SideOutputCollector.runWithCollector(
-                null,
-                () ->
-                        RecordCollector.readSideInput(
-                                context,
-                                codec,
-                                record -> {
-                                    try {
-                                        EntryBuilder entry = encodeEntry.apply(record);
-                                        heapBytes[0] +=
-                                                entry.getEntryLength()
-                                                        + estimateRowBytes(record)
-                                                        + RECORD_OVERHEAD_BYTES;
-                                        sorter.addEntry(entry);
-                                    } catch (Throwable cause) {
-                                        throw context.recordFailure(record, cause);
-                                    }
-                                }));
-        sorter.sortEntries();
-        if (heapBytes[0] <= maxHeapBytes) {
-            BroadcastTable<V> table = new HeapTable<>(sorter, new EntryBuilder(layout), codec);
-            return _ -> table;
-        }
-        try {
-            return new MappedTable<>(
-                    context.task().createScratchFile(),
-                    context.task().createScratchFile(),
-                    layout,
-                    sorter,
-                    codec,
-                    context.task().getEnvironment());
-        } catch (IOException exception) {
-            throw context.task().recordIoFailure(exception);
-        }
     }
 }

@@ -110,14 +110,15 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
             Class<R> resultType,
             BiFunction<? super T, ? super U, ? extends R> function) {
         GraphKeyedDataset<K, U> right = requireSameKeyType(other);
-        return OverlapJoin.addJoin(
-                this,
-                new OverlapJoin.Side<>(dataset.type, getStart, getEnd),
-                right,
-                new OverlapJoin.Side<>(right.dataset.type, getOtherStart, getOtherEnd),
-                right.isBroadcast,
-                resultType,
-                function);
+        OverlapJoin<T, U, R> join =
+                new OverlapJoin<>(
+                        new OverlapJoin.Side<>(dataset.type, getStart, getEnd),
+                        new OverlapJoin.Side<>(right.dataset.type, getOtherStart, getOtherEnd),
+                        resultType,
+                        function);
+        return right.isBroadcast
+                ? join.addBroadcastJoin(this, right)
+                : join.addShuffledJoin(this, right);
     }
 
     @Override

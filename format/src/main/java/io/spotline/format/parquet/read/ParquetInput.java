@@ -8,13 +8,13 @@ import io.spotline.api.InputFormat;
 import io.spotline.api.ParquetOptions;
 import io.spotline.api.PinnedObject;
 import io.spotline.format.codec.DataType;
+import io.spotline.format.codec.HiddenClassBuilder;
 import io.spotline.format.source.RecordHandles;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.ref.SoftReference;
 import java.lang.reflect.Constructor;
-import java.lang.reflect.UndeclaredThrowableException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -24,14 +24,18 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ParquetInput<T> implements InputFormat<T> {
     private static final int MAX_CACHED_FOOTER_COUNT = 16;
 
+    /** Public only for its generated implementations. */
+    public interface RecordFactory {
+        /** Takes an array with a vector per component. */
+        Object createRecord(Object vectors, int row);
+    }
+
     private final Class<T> type;
     private final ParquetOptions options;
     private final List<ValueFilter> filters;
     // The splits of a file are neighbors, and parsing its footer can take longer than reading one.
     private final Map<PinnedObject, SoftReference<ParquetFile>> footers;
-    // Takes a vector per component and a row index. One handle serves all tasks, so the JIT
-    // compiles it once.
-    private final MethodHandle createRecord;
+    private final RecordFactory factory;
 
     /** Throws {@link IllegalArgumentException} for an unsupported type or an invalid condition. */
     public ParquetInput(Class<T> type, ParquetOptions options) {
@@ -55,9 +59,13 @@ public final class ParquetInput<T> implements InputFormat<T> {
                         MethodHandles.filterArguments(
                                 findGetter(componentTypes[index]), 0, getVector);
             }
-            createRecord =
-                    RecordHandles.composeConstructor(
-                            constructor, getters, Vector[].class, int.class);
+            factory =
+                    HiddenClassBuilder.implementInterface(
+                            "ParquetRecordFactory",
+                            RecordFactory.class,
+                            RecordHandles.composeConstructor(
+                                            constructor, getters, Vector[].class, int.class)
+                                    .asType(methodType(Object.class, Object.class, int.class)));
         } catch (ReflectiveOperationException exception) {
             throw new IllegalArgumentException("cannot construct " + type.getName(), exception);
         }
@@ -67,7 +75,7 @@ public final class ParquetInput<T> implements InputFormat<T> {
         type = original.type;
         options = original.options;
         footers = original.footers;
-        createRecord = original.createRecord;
+        factory = original.factory;
         this.filters = filters;
     }
 
@@ -105,12 +113,13 @@ public final class ParquetInput<T> implements InputFormat<T> {
     }
 
     @Override
+    @SuppressWarnings("unchecked") // The factory constructs T.
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
         new SplitReader(split, loadFooter(split), type, options.allowsMissingColumns(), filters)
                 .readBatches(
                         (vectors, rows, count) -> {
                             for (int index = 0; index < count; index++) {
-                                output.emit(createRecord(vectors, rows[index]));
+                                output.emit((T) factory.createRecord(vectors, rows[index]));
                             }
                         });
     }
@@ -126,15 +135,5 @@ public final class ParquetInput<T> implements InputFormat<T> {
             footers.put(split.getStoredFile(), new SoftReference<>(file));
         }
         return file;
-    }
-
-    private T createRecord(Vector[] vectors, int row) {
-        try {
-            return type.cast((Object) createRecord.invokeExact(vectors, row));
-        } catch (RuntimeException | Error exception) {
-            throw exception;
-        } catch (Throwable exception) {
-            throw new UndeclaredThrowableException(exception);
-        }
     }
 }

@@ -1,0 +1,102 @@
+package io.spotline.execution.operator;
+
+import io.spotline.execution.shuffle.EntryBuilder;
+import io.spotline.execution.shuffle.EntryLayout;
+import io.spotline.execution.shuffle.EntrySorter;
+import io.spotline.execution.task.SideOutputCollector;
+import io.spotline.execution.task.TaskContext;
+import io.spotline.format.codec.Codec;
+import io.spotline.format.codec.HeapSizes;
+import java.io.IOException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the table of a step's side input. The worker's other tasks wait meanwhile, so the records
+ * are sorted only if they have a value order or exceed the heap limit.
+ */
+final class TableBuilder<V> {
+    /** The approximate heap cost of a record's index, beyond its key. */
+    private static final int RECORD_OVERHEAD_BYTES = 64;
+
+    /** The result of {@code encodeKey} needs only the key. */
+    record Encoding<V>(
+            EntryLayout layout,
+            Codec<V> codec,
+            Function<V, EntryBuilder> encodeKey,
+            Function<V, EntryBuilder> encodeEntry) {}
+
+    private final OperatorContext context;
+    private final Encoding<V> encoding;
+    private final long maxHeapBytes;
+    private HeapTable<V> table = new HeapTable<>();
+    private @Nullable EntrySorter sorter;
+    private long heapBytes;
+
+    TableBuilder(OperatorContext context, Encoding<V> encoding, long maxHeapBytes) {
+        this.context = context;
+        this.encoding = encoding;
+        this.maxHeapBytes = maxHeapBytes;
+    }
+
+    BroadcastTable.Shared<V> buildTable() {
+        // The key function runs on each worker, so it must not count.
+        SideOutputCollector.runWithCollector(
+                null,
+                () -> RecordCollector.readSideInput(context, encoding.codec, this::addRecord));
+        if (sorter != null) {
+            sorter.sortEntries();
+            if (heapBytes > maxHeapBytes) {
+                return mapTable(sorter);
+            }
+            table.addGroups(sorter, new EntryBuilder(encoding.layout), encoding.codec);
+        }
+        BroadcastTable<V> finished = table.finishTable();
+        return _ -> finished;
+    }
+
+    private void addRecord(V record) {
+        try {
+            if (sorter == null && (heapBytes > maxHeapBytes || encoding.layout.hasOrder())) {
+                startSorting();
+            }
+            heapBytes +=
+                    RECORD_OVERHEAD_BYTES
+                            + (record instanceof ResponseCodec.AbsentKey
+                                    ? 0
+                                    : HeapSizes.estimateBytes(record));
+            EntryBuilder entry =
+                    (sorter == null ? encoding.encodeKey : encoding.encodeEntry).apply(record);
+            heapBytes += entry.getKeyLength();
+            if (sorter == null) {
+                table.addValue(entry, record);
+            } else {
+                sorter.addEntry(entry);
+            }
+        } catch (Throwable cause) {
+            throw context.recordFailure(record, cause);
+        }
+    }
+
+    private void startSorting() {
+        EntrySorter newSorter = new EntrySorter(context.task(), encoding.layout);
+        table.drainValues(value -> newSorter.addEntry(encoding.encodeEntry.apply(value)));
+        table = new HeapTable<>();
+        sorter = newSorter;
+    }
+
+    private MappedTable<V> mapTable(EntrySorter entries) {
+        TaskContext task = context.task();
+        try {
+            return new MappedTable<>(
+                    task.createScratchFile(),
+                    task.createScratchFile(),
+                    encoding.layout,
+                    entries,
+                    encoding.codec,
+                    task.getEnvironment());
+        } catch (IOException exception) {
+            throw task.recordIoFailure(exception);
+        }
+    }
+}
