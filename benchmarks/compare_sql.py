@@ -20,11 +20,10 @@ from inputs import generate_once
 from spark_runs import SparkCluster, start_spark
 from spotline_runs import SpotlineCluster, create_run, run_command, start_spotline
 from sql_inputs import (
-    BINNED_INTERVAL_QUERY,
-    INTERVAL_QUERY,
     format_views,
     list_tables,
     load_queries,
+    translate_for_spark,
     write_interval_input,
     write_tpc_input,
 )
@@ -119,8 +118,7 @@ def run_duckdb_query(duckdb: DuckDbProcess, query: str) -> tuple[Run, Rows]:
 def run_spark_script(spark: SparkCluster, script: str) -> tuple[Run, Rows]:
     """Spark's rows are not compared: it rounds decimal quotients, and sorts null first."""
     path = spark.processes.data_directory / "script.sql"
-    script = BINNED_INTERVAL_QUERY if script == INTERVAL_QUERY else script
-    path.write_text(script.replace('"', "`"))
+    path.write_text(translate_for_spark(script))
     return spark.run_job("sql", path), []
 
 
@@ -148,8 +146,9 @@ def start_engines(
     cluster = stack.enter_context(start_spotline(benchmark, benchmark.fleets[0]))
     engines: dict[str, Callable[[str], tuple[Run, Rows]]] = {
         "spotline": lambda query: run_spotline_query(cluster, views, query),
-        "duckdb": lambda query: run_duckdb_query(duckdb, query),
     }
+    if benchmark.options.suite != "intervals":
+        engines["duckdb"] = lambda query: run_duckdb_query(duckdb, query)
     if not benchmark.options.skip_spark:
         spark = stack.enter_context(
             start_spark(benchmark, benchmark.fleets[0], SPARK_PROPERTIES)
@@ -201,7 +200,7 @@ def main() -> int:
     parser.add_argument(
         "--queries", nargs="+", help="their names, such as q1; default: all"
     )
-    parser.add_argument("--skip-spark", action="store_true", help="runs only DuckDB")
+    parser.add_argument("--skip-spark", action="store_true", help="for a quicker run")
     parser.add_argument("--warm-ups", type=int, default=1, help="untimed rounds")
     benchmark = Benchmark(parser)
     runs: dict[str, dict[str, list[Run]]] = defaultdict(lambda: defaultdict(list))

@@ -11,19 +11,28 @@ from duckdb_runs import DuckDbProcess, quote_path
 from harness import REPOSITORY, get_java_path
 
 READS_PER_PART = 2_000_000
+FEATURE_COUNT = 1_000_000
 CONTIG_COUNT = 24
 CONTIG_LENGTH = 125_000_000
 READ_LENGTH = 150
 BIN_LENGTH = 4096
+READ_TABLES = ["reads", "sorted_reads"]
 OVERLAP = "r.contig = f.contig AND r.start_position < f.end_position AND f.start_position < r.end_position"
-INTERVAL_QUERY = f"SELECT f.id, count(*) AS read_count, sum(r.id) AS id_sum FROM reads r JOIN features f ON {OVERLAP} GROUP BY f.id"
+INTERVAL_QUERY = f"SELECT f.id, count(*) AS read_count, sum(r.id) AS id_sum FROM {{reads}} r JOIN features f ON {OVERLAP} GROUP BY f.id"
 BINS = f"explode(sequence(start_position div {BIN_LENGTH}, (end_position - 1) div {BIN_LENGTH})) AS bin"
 # A pair counts only in the bin in which its overlap starts.
 BINNED_INTERVAL_QUERY = f"""
 SELECT /*+ BROADCAST(f) */ f.id, count(*) AS read_count, sum(r.id) AS id_sum
-FROM (SELECT *, {BINS} FROM reads) r JOIN (SELECT *, {BINS} FROM features) f
+FROM (SELECT *, {BINS} FROM {{reads}}) r JOIN (SELECT *, {BINS} FROM features) f
 ON r.bin = f.bin AND {OVERLAP}
 AND r.bin = greatest(r.start_position, f.start_position) div {BIN_LENGTH} GROUP BY f.id"""
+
+
+def translate_for_spark(script: str) -> str:
+    for table in READ_TABLES:
+        if script == INTERVAL_QUERY.format(reads=table):
+            return BINNED_INTERVAL_QUERY.format(reads=table)
+    return script.replace('"', "`")
 
 
 def write_tpc_input(directory: Path, suite: str, scale: float) -> None:
@@ -55,7 +64,7 @@ def select_intervals(first_id: int, end_id: int, seed: int, length: str) -> str:
     """The intervals are in random order. length is an expression of id."""
     return (
         f"SELECT contig, start_position, start_position + ({length})::BIGINT AS end_position, id FROM "
-        f"(SELECT 'chr' || hash(range, {seed}, 1) % {CONTIG_COUNT} AS contig, range AS id, "
+        f"(SELECT 'chr' || (1 + hash(range, {seed}, 1) % {CONTIG_COUNT}) AS contig, range AS id, "
         f"(hash(hash(range), {seed}, 2) % {CONTIG_LENGTH})::BIGINT AS start_position FROM range({first_id}, {end_id}))"
     )
 
@@ -67,7 +76,7 @@ def write_interval_input(
     # Most features are as long as exons, and 2% as long as genes.
     feature_length = "50 + hash(id, 3) % CASE WHEN id % 50 = 0 THEN 200000 ELSE 500 END"
     parts = {
-        "features/part-0": select_intervals(0, read_count // 100, -seed, feature_length)
+        "features/part-0": select_intervals(0, FEATURE_COUNT, -seed, feature_length)
     }
     for index in range(math.ceil(read_count / READS_PER_PART)):
         end_id = min(read_count, (index + 1) * READS_PER_PART)
@@ -94,8 +103,16 @@ def write_interval_input(
     )
     for path in reads:
         path.unlink()
+    sorted_path = directory / "tables" / "sorted_reads" / "part-0.parquet"
+    sorted_path.parent.mkdir()
+    duckdb.run_statement(
+        f"COPY (FROM {pairs.replace('*.bed', '*.parquet')} ORDER BY contig, start_position, id) TO {quote_path(sorted_path)}"
+    )
     (directory / "queries").mkdir()
-    (directory / "queries" / "overlap.sql").write_text(INTERVAL_QUERY)
+    for table in READ_TABLES:
+        (directory / "queries" / f"{table}.sql").write_text(
+            INTERVAL_QUERY.format(reads=table)
+        )
 
 
 def intersect_intervals(reads: Path, features: Path) -> None:
