@@ -108,6 +108,7 @@ class DialectTest {
                     SELECT (SELECT b FROM t0 WHERE t0.c = t1.c) FROM t1 GROUP BY a => the column "c" must be in GROUP BY
                     SELECT 1 FROM t1 WHERE sum(a) > 0 => 24: the aggregate sum is not allowed here
                     SELECT (SELECT sum(t1.a) FROM t2) FROM t1 => 16: an aggregate of only an outer query
+                    SELECT (s || c) + 1 FROM t1 => cannot add VARCHAR and INTEGER
                     SELECT s + 1 FROM t1 => 8: cannot add VARCHAR and INTEGER
                     SELECT 1 FROM t1 WHERE day = '2024-02-30' => 24: '2024-02-30' is not a date
                     SELECT 2 ^ 3 => ^ is unsupported

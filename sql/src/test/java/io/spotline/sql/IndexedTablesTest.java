@@ -83,9 +83,11 @@ class IndexedTablesTest {
             for (int position = 20; position <= 20 * RECORDS_PER_CONTIG; position += 20) {
                 int gap = position % 10_000 == 0 ? 19_998 : 1;
                 long name = random.nextLong();
+                // An unmapped read can have a CIGAR.
+                int flags = position == 40_000 ? 4 : 0;
                 sam.append(
-                        "r%d\t0\t%s\t%d\t60\t1M%dN1M\t*\t0\t0\tAC\tII\n"
-                                .formatted(name, contig, position, gap));
+                        "r%d\t%d\t%s\t%d\t60\t1M%dN1M\t*\t0\t0\tAC\tII\n"
+                                .formatted(name, flags, contig, position, gap));
                 vcf.append(
                         "%s\t%d\tv%d\tA\t<DEL>\t.\t.\tEND=%d\n"
                                 .formatted(contig, position, name, position + gap + 1));

@@ -217,6 +217,9 @@ record ExpressionBinder(
     }
 
     private Expression bindCall(SqlCall call) {
+        if (InfixChain.hasConcatenation(call)) {
+            return InfixChain.bindChain(this, call);
+        }
         List<SqlNode> operands = call.getOperandList();
         String name = getFunctionName(call);
         return switch (call.getKind()) {
@@ -319,9 +322,7 @@ record ExpressionBinder(
             throw new QueryException(name + " requires OVER");
         } else if (call.getFunctionQuantifier() != null
                 || call.getKind() == SqlKind.SAFE_CAST
-                || !(call.getOperator() instanceof SqlFunction
-                        || name.equals("||")
-                        || name.equals("<<"))) {
+                || !(call.getOperator() instanceof SqlFunction || name.equals("<<"))) {
             throw context.createUnsupportedError(call);
         }
         return ScalarFunctions.createCall(name, bindExpressions(call.getOperandList()));

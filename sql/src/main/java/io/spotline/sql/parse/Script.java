@@ -50,6 +50,7 @@ public final class Script {
     private final List<Statement> statements = new ArrayList<>();
     // Each token that Calcite gets starts a line, counted over the whole script.
     private final TreeMap<Integer, Token> tokensByLine = new TreeMap<>();
+    private final TreeMap<Integer, Integer> depthsByLine = new TreeMap<>();
     private int lineCount;
     private int tokenIndex;
 
@@ -73,6 +74,15 @@ public final class Script {
     /** Returns the name, without its {@code $}, of the parameter that {@code node} stands for. */
     public String getParameterName(SqlNode node) {
         return findToken(node.getParserPosition()).text().substring(1);
+    }
+
+    /** Returns the number of parentheses around the operator between two operands. */
+    public int findOperatorDepth(SqlNode left, SqlNode right) {
+        int firstLine = left.getParserPosition().getLineNum();
+        int lastLine = Math.max(firstLine, right.getParserPosition().getLineNum());
+        return depthsByLine.subMap(firstLine, true, lastLine, true).values().stream()
+                .min(Integer::compare)
+                .orElse(0);
     }
 
     public SqlException createError(SqlNode node, String message) {
@@ -186,6 +196,7 @@ public final class Script {
                 castDepth = -1;
             }
             tokensByLine.put(lineCount + 1, token);
+            depthsByLine.put(lineCount + 1, depth);
             lineCount += 1 + (int) LINE_END.matcher(spelling).results().count();
             query.append(spelling).append('\n');
         }

@@ -2,6 +2,7 @@ package io.spotline.sql.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.genomics.SamRecord;
 import io.spotline.sql.runtime.SequencingFiles.Alignment;
 import io.spotline.sql.runtime.SequencingFiles.Feature;
 import io.spotline.sql.runtime.SequencingFiles.Read;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The columns of the sequencing tables. Positions start at 0, and exclude the end. */
 public final class SequencingFields {
+    private static final int UNMAPPED_FLAG = 4;
+
     private SequencingFields() {}
 
     public static String getFileName(Alignment row) {
@@ -84,8 +87,12 @@ public final class SequencingFields {
         return Math.max(0, row.record().position() - 1);
     }
 
+    /** As in an index, an unmapped read covers only its position, even if it has a CIGAR. */
     public static @Nullable Long getEnd(Alignment row) {
-        return row.record().position() == 0 ? null : (long) row.record().computeEndPosition();
+        SamRecord record = row.record();
+        boolean isMapped = (record.flags() & UNMAPPED_FLAG) == 0;
+        long end = isMapped ? record.computeEndPosition() : record.position();
+        return record.position() == 0 ? null : end;
     }
 
     public static long getEnd(Region row) {

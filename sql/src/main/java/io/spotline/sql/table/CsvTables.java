@@ -119,7 +119,8 @@ final class CsvTables {
             String name = column.getKey().strip();
             if (name.isEmpty() || column.getValue() == Scalar.VARCHAR) {
                 continue;
-            } else if (TextTypes.widenType(column.getValue(), name) != Scalar.VARCHAR) {
+            }
+            if (TextTypes.widenType(column.getValue(), name) != Scalar.VARCHAR) {
                 hasTypedName = true;
             } else if (column.getValue() != Scalar.UNKNOWN) {
                 return false;

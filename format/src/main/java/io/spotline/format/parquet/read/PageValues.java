@@ -30,6 +30,8 @@ final class PageValues {
     private static final VarHandle INTS =
             MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
     private static final int INT96_BYTES = 12;
+    // In a denser selection, unpacking all indexes is faster than finding each.
+    private static final int MAX_VALUES_PER_UNPACKED_SELECTION = 3;
 
     /**
      * Of the page's next {@code valueCount} values, the one at {@code positions[i] - firstPosition}
@@ -43,6 +45,7 @@ final class PageValues {
     private final ValueConverter converter;
     private final Type storedType;
     private final int[] entryIndexes = new int[Vector.CAPACITY];
+    private final int[] allEntryIndexes = new int[Vector.CAPACITY];
     private ByteBuffer page = ByteBuffer.allocate(0);
     private @Nullable HybridDecoder indexDecoder;
     private @Nullable ValuesReader libraryReader;
@@ -112,6 +115,11 @@ final class PageValues {
         int[] indexes = entryIndexes;
         if (end - start == selection.valueCount) {
             decoder.readValues(indexes, start, selection.valueCount);
+        } else if (end - start > selection.valueCount / MAX_VALUES_PER_UNPACKED_SELECTION) {
+            decoder.readValues(allEntryIndexes, selection.firstPosition, selection.valueCount);
+            for (int index = start; index < end; index++) {
+                indexes[index] = allEntryIndexes[selection.positions[index]];
+            }
         } else {
             decoder.readSelected(selection, indexes);
         }
