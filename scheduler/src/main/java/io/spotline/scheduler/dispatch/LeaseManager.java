@@ -20,9 +20,6 @@ public final class LeaseManager {
     /** A draining worker gets a task only if its notice covers this many mean task times. */
     private static final double DRAIN_SAFETY_FACTOR = 2;
 
-    /** The time that a new JVM needs for a short range of a striped input. */
-    private static final long FIRST_RANGE_MICROS = 10_000_000;
-
     private final Fleet fleet;
     private final Attempts attempts;
     private final FailureHandler failures;
@@ -71,19 +68,8 @@ public final class LeaseManager {
                 && worker.canLoadJob(stage.job)
                 && worker.hasRoomForOutput(stage)
                 && canFinishTask(worker, stage, outbox.getNowMicros())
-                && !hasJoinedTooLate(worker, stage)
                 && fleet.mayRunStage(worker, stage)
                 && failures.acceptsStage(worker, stage);
-    }
-
-    /** A new JVM would still be connecting to its relays, and compiling, when the others finish. */
-    private boolean hasJoinedTooLate(WorkerState worker, StageRun stage) {
-        long nowMicros = outbox.getNowMicros();
-        return worker.startMicros > stage.progress.startMicros
-                && worker.isCold(nowMicros)
-                && Math.abs(stage.progress.balancedEndMicros - nowMicros) < FIRST_RANGE_MICROS
-                && stage.inputEdges.findInputGrid() != null
-                && !stage.isCompleted();
     }
 
     /** Returns whether earlier attempts restrict the workers that are eligible for {@code task}. */

@@ -110,7 +110,7 @@ public final class SlotForecast {
                         (long) (OVERRUN_FRACTION * (double) elapsedMicros));
     }
 
-    private static long estimateTotalMicros(Attempt attempt) {
+    static long estimateTotalMicros(Attempt attempt) {
         StageRun stage = attempt.task.stage;
         if (attempt.forecast.estimatedMicros > 0) {
             return attempt.forecast.estimatedMicros;

@@ -15,9 +15,12 @@ import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Uses idle slots for second attempts of tasks that are slow or likely to be lost. */
+/**
+ * Uses idle slots for second attempts of tasks that are slow, on a new JVM, or likely to be lost.
+ */
 public final class Speculator {
     /** Above this many expected silent losses per task time, idle slots duplicate the tail. */
     private static final double HEDGING_LOSS_COUNT = 0.15;
@@ -60,6 +63,7 @@ public final class Speculator {
                         : MAX_SCAN_INTERVAL_MICROS;
         List<Attempt> urgentAttempts = new ArrayList<>();
 
+        List<Attempt> coldAttempts = new ArrayList<>();
         List<Attempt> hedgedAttempts = new ArrayList<>();
         for (JobRun job : jobs) {
             for (StageRun stage : job.runningStages) {
@@ -91,6 +95,8 @@ public final class Speculator {
                     }
                     if (isUrgent(attempt)) {
                         urgentAttempts.add(attempt);
+                    } else if (ColdStartRule.needsBackup(attempt, classifier, nowMicros)) {
+                        coldAttempts.add(attempt);
                     } else if (isHedged && !attempt.isLimitedByStore()) {
                         hedgedAttempts.add(attempt);
                     }
@@ -101,11 +107,18 @@ public final class Speculator {
         // Moving one queued attempt can free the slot of the next.
         for (Attempt attempt : urgentAttempts) {
             if (isUrgent(attempt)) {
-                duplicateAttempt(attempt);
+                boolean isQueued = classifier.classifyAttempt(attempt) == Status.QUEUED;
+                duplicateAttempt(
+                        attempt,
+                        worker ->
+                                !(isQueued
+                                        && ColdStartRule.delaysStart(attempt, worker, nowMicros)));
             }
         }
+        coldAttempts.forEach(
+                attempt -> duplicateAttempt(attempt, worker -> !worker.isCold(nowMicros)));
         // The latest attempts have the longest exposure ahead of them.
-        hedgedAttempts.reversed().forEach(this::duplicateAttempt);
+        hedgedAttempts.reversed().forEach(attempt -> duplicateAttempt(attempt, _ -> true));
     }
 
     private boolean isUrgent(Attempt attempt) {
@@ -115,9 +128,10 @@ public final class Speculator {
                                 attempt, attempt.task.stage.results.getMeanTaskMicros()));
     }
 
-    private void duplicateAttempt(Attempt attempt) {
+    private void duplicateAttempt(Attempt attempt, Predicate<WorkerState> isSuitable) {
         for (WorkerState worker : listIdleWorkers(attempt)) {
-            if (worker.heavyLoad.hasRoom(attempt.task.stage.demand, false)
+            if (isSuitable.test(worker)
+                    && worker.heavyLoad.hasRoom(attempt.task.stage.demand, false)
                     && leases.tryDuplicate(attempt, worker)) {
                 Status status = classifier.classifyAttempt(attempt);
                 if (status == Status.QUEUED) {

@@ -12,6 +12,8 @@ public final class Attempt {
     /** The demand of the stage at the lease. */
     public final Resources demand;
 
+    public final long leaseMicros;
+
     /** When the attempt was leased, was unblocked, or took a slot, whichever is latest. */
     public long progressMicros;
 
@@ -87,6 +89,7 @@ public final class Attempt {
         this.task = task;
         this.worker = worker;
         demand = task.stage.demand;
+        leaseMicros = nowMicros;
         progressMicros = nowMicros;
         range = gap.range();
         isIsolated = task.needsIsolation();

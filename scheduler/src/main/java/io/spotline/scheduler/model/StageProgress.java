@@ -17,9 +17,6 @@ public final class StageProgress {
     /** The number of stages of the job that were completed before this one. */
     public int completionIndex;
 
-    /** When the running attempts would end if they were balanced; 0 before the first estimate. */
-    public long balancedEndMicros;
-
     /** The number of input edges whose producer has {@link #isCompletionProposed}. */
     public int completedInputCount;
 

@@ -43,9 +43,7 @@ public final class AttemptSplitter {
 
     private static final int MAX_PART_COUNT = 64;
 
-    /**
-     * What a worker spends on one more reader of its extracts, which in a grid is often a new peer.
-     */
+    /** What a worker spends on one more reader of its extracts, which is often a new peer. */
     private static final double EXTRACT_READER_MICROS = 20_000;
 
     /**
@@ -227,10 +225,6 @@ public final class AttemptSplitter {
             rebuilds.forEach(this::updateWaitingStages);
             firstRuns.forEach(this::updateWaitingStages);
         }
-        firstRuns.forEach(
-                candidate ->
-                        candidate.attempt.task.stage.progress.balancedEndMicros =
-                                outbox.getNowMicros() + firstRunMicros);
         return Math.min(levelMicros, firstRunMicros);
     }
 
@@ -489,13 +483,14 @@ public final class AttemptSplitter {
     }
 
     /**
-     * A holder sends the whole input to each attempt of a task that is divided by ordinal, and in a
-     * grid it accepts a connection from each. With n attempts that takes n * send + remaining / n,
-     * which is least at n = sqrt(remaining / send).
+     * A holder sends the whole input to each attempt of a task that is divided by ordinal, and
+     * otherwise accepts a connection from each. With n attempts that takes n * send + remaining /
+     * n, which is least at n = sqrt(remaining / send).
      */
     private int computeMaxPartCount(Candidate candidate) {
         Task task = candidate.attempt.task;
-        if (task.stage.inputEdges.findInputGrid() != null) {
+        if (Positions.hasExtracts(task.stage.plan)
+                || task.stage.inputEdges.findInputGrid() != null) {
             return Math.min(
                     MAX_PART_COUNT,
                     (int) Math.sqrt(candidate.remainingMicros / EXTRACT_READER_MICROS)
