@@ -53,6 +53,21 @@ public final class StageDeferral {
                 && job.diskSchedule.firstStage == null;
     }
 
+    /**
+     * Returns whether a task of {@code stage} could start on {@code worker} before its writer's.
+     */
+    boolean wouldDelayWriter(StageRun stage, WorkerState worker) {
+        StageRun writer = writersByStage.get(stage);
+        return writer != null
+                && !stage.isCompleted()
+                && worker.attemptsById.values().stream()
+                        .anyMatch(
+                                attempt ->
+                                        attempt.task.stage == writer
+                                                && !attempt.hasStarted
+                                                && !attempt.isBlocked);
+    }
+
     /** Call before each round of leases. */
     public void observeLoad(int slotCount, long nowMicros) {
         int load = job.load;

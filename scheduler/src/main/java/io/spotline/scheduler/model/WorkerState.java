@@ -200,9 +200,15 @@ public final class WorkerState {
         return uploadCount > 0;
     }
 
-    /** Bounds the parts that wait on the worker's disk, and that its loss would discard. */
+    /**
+     * Returns whether a task of {@code stage} suits the worker's output tasks. That bounds the
+     * parts that wait on its disk, and keeps a deferred task from taking the slot of one that is
+     * fetching.
+     */
     public boolean hasRoomForOutput(StageRun stage) {
-        return !stage.isSink() || uploadCount < UPLOADS_PER_SLOT * slotCount;
+        return stage.isSink()
+                ? uploadCount < UPLOADS_PER_SLOT * slotCount
+                : !stage.job.deferral.wouldDelayWriter(stage, this);
     }
 
     /** Returns whether the worker is probably still compiling its data path. */

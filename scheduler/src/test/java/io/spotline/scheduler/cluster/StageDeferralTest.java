@@ -63,7 +63,9 @@ class StageDeferralTest {
 
         List<Lease> uploads = listLeases(3);
         assertThat(uploads).hasSize(WORKER_COUNT);
+        assertThat(listLeases(4)).as("no task can overtake a fetching one of the sink").isEmpty();
         for (Lease lease : uploads) {
+            cluster.startTask(lease);
             cluster.reportEvent(
                     lease.workerId(),
                     WorkerEvent.newBuilder()
