@@ -1,4 +1,6 @@
+import io.spotline.api.Command;
 import io.spotline.api.Job;
+import io.spotline.api.OutputOptions;
 import io.spotline.api.Pipeline;
 import io.spotline.genomics.BamFormat;
 import io.spotline.genomics.BamOutput;
@@ -46,6 +48,8 @@ public final class WriterJob implements Job {
             case "parquet-parts" -> pipeline.readTsv(input, Read.class).writeParquet("out");
             case "parquet-file" -> pipeline.readTsv(input, Read.class).toFile("out").writeParquet();
             case "parquet-per-key" -> pipeline.readTsv(input, Read.class).toDirectoryPerKey("out", Read::contig).writeParquet();
+            case "bgzf" -> pipeline.readText(input).toFile("out").writeText(line -> line, OutputOptions.DEFAULT.withCompression(OutputOptions.Compression.BGZF));
+            case "pipe" -> pipeline.readText(input).pipe(Command.create("cut", "-f", "1,3,4"), line -> line).writeText("out", line -> line);
             default -> throw new IllegalArgumentException("unknown case " + pipeline.getArgument("case"));
         }
     }

@@ -8,7 +8,7 @@ import io.spotline.api.Emitter;
 import io.spotline.api.InputFormat;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.task.ChecksummedFile;
-import io.spotline.format.sink.Utf8;
+import io.spotline.format.codec.Utf8;
 import io.spotline.format.source.SourceReader;
 import java.io.BufferedInputStream;
 import java.io.Closeable;

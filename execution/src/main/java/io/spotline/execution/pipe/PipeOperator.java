@@ -7,7 +7,7 @@ import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.operator.SerialEmitter;
 import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.TaskAbortException;
-import io.spotline.format.sink.Utf8;
+import io.spotline.format.codec.Utf8;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;

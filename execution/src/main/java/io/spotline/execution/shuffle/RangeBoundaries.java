@@ -49,7 +49,8 @@ public final class RangeBoundaries {
         if (index == prefixes.length || prefixes[index] != prefix) {
             return index;
         }
-        if (hasLongKey) {
+        // Most records of a frequent key have the first key with their prefix.
+        if (hasLongKey || compareKey(entry, index) == 0) {
             return bucketsOfEqualKeys[index];
         }
         int endIndex =

@@ -13,6 +13,9 @@ public final class ByteWriter {
     /** The limit on the encoded size of one record, including its key. */
     public static final int MAX_RECORD_BYTES = 64 << 20;
 
+    // Up to this length, copying each character is faster than allocating the encoded bytes.
+    private static final int MAX_SHORT_STRING_LENGTH = 24;
+
     private final boolean isExact;
     private byte[] buffer = new byte[256];
     private int position;
@@ -134,8 +137,13 @@ public final class ByteWriter {
     }
 
     public void writeString(String value) {
-        int startPosition = position;
         int length = value.length();
+        if (length > MAX_SHORT_STRING_LENGTH) {
+            checkRecordSize(length);
+            writeByteArray(encodeUtf8(value));
+            return;
+        }
+        int startPosition = position;
         writeVarint(length);
         reserveBytes(length);
         byte[] target = buffer;
@@ -215,19 +223,15 @@ public final class ByteWriter {
         }
     }
 
-    /** Refuses unpaired surrogates, which {@link String#getBytes} would silently replace. */
     private static byte[] encodeUtf8(String value) {
-        int index = 0;
-        while (index < value.length()) {
-            int codePoint = value.codePointAt(index);
-            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-                throw new UnsupportedDataException(
-                        "A string has an unpaired surrogate at index %d, which UTF-8 cannot encode"
-                                .formatted(index));
-            }
-            index += Character.charCount(codePoint);
+        byte[] bytes = value.getBytes(UTF_8);
+        int index = Utf8.findUnpairedSurrogate(value, bytes);
+        if (index >= 0) {
+            throw new UnsupportedDataException(
+                    "A string has an unpaired surrogate at index %d, which UTF-8 cannot encode"
+                            .formatted(index));
         }
-        return value.getBytes(UTF_8);
+        return bytes;
     }
 
     private void reserveBytes(int byteCount) {

@@ -2,7 +2,7 @@ package io.spotline.format.parquet;
 
 import io.spotline.api.MalformedRecordException;
 import io.spotline.format.codec.DataType;
-import io.spotline.format.sink.Utf8;
+import io.spotline.format.codec.Utf8;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Array;
 import java.lang.reflect.UndeclaredThrowableException;

@@ -3,6 +3,7 @@ package io.spotline.format.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.api.ByteArrays;
+import io.spotline.format.codec.Utf8;
 import io.spotline.protocol.message.TsvColumns;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -201,6 +201,10 @@ class CodecsTest {
         assertThatThrownBy(() -> roundTripValue(String.class, "a\ud83e"))
                 .isInstanceOf(UnsupportedDataException.class)
                 .hasMessageContaining("index 1");
+        String valid = "?😀".repeat(10);
+        assertThat(roundTripValue(String.class, valid)).isEqualTo(valid);
+        assertThatThrownBy(() -> roundTripValue(String.class, valid + "\ude00\ud83e"))
+                .hasMessageContaining("index 30");
     }
 
     private static <T> void assertOrder(Class<T> type, T left, T right, Comparator<T> expected) {
