@@ -2,6 +2,7 @@ package promises;
 
 import io.spotline.api.Dataset;
 import io.spotline.api.Emitter;
+import io.spotline.api.KeyedDataset;
 import promises.CheckedJob.Row;
 
 /**
@@ -18,10 +19,13 @@ final class ShuffleJobs {
     static void defineGroupingJob(Dataset<Row> source, TaskLog log) {
         Dataset<Row> rows = source;
         for (int stageIndex = 0; stageIndex < STAGE_COUNT; stageIndex++) {
-            rows =
-                    delayRows(rows, stageIndex, log)
-                            .keyByLong(Row::key)
-                            .groupByKey(Row.class, ShuffleJobs::emitRunningSums);
+            KeyedDataset<Long, Row> keyed = delayRows(rows, stageIndex, log).keyByLong(Row::key);
+            rows = keyed.groupByKey(Row.class, ShuffleJobs::emitRunningSums);
+            if (stageIndex == STAGE_COUNT - 1) {
+                // The shuffle is also read over narrow edges, which must give each id once.
+                KeyedDataset<Long, Row> localRows = keyed.getValues().keyByLong(Row::id);
+                rows = rows.keyByLong(Row::id).join(localRows, Row.class, (row, _) -> row);
+            }
         }
         rows.writeText("grouped", row -> row.formatLine() + "\t" + row.value());
     }
