@@ -1,6 +1,7 @@
 package io.spotline.storage;
 
 import io.spotline.storage.directory.CrossStoreCopier;
+import io.spotline.storage.object.CopyResult;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ObjectWriter;
@@ -58,7 +59,7 @@ abstract class RoutingObjectStore implements ObjectStore {
     }
 
     @Override
-    public boolean copyObject(ObjectInfo source, String uri) throws IOException {
+    public CopyResult copyObject(ObjectInfo source, String uri) throws IOException {
         ObjectStore store = selectStore(uri);
         return store.equals(selectStore(source.uri()))
                 ? store.copyObject(source, uri)

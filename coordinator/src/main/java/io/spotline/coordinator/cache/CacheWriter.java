@@ -5,6 +5,7 @@ import io.spotline.coordinator.tenure.Tenure;
 import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.DependencyRecords;
 import io.spotline.protocol.RetainedResults;
+import io.spotline.protocol.message.CacheEntry;
 import io.spotline.protocol.message.CachedStage;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobSubmitted;
@@ -13,20 +14,26 @@ import io.spotline.protocol.message.StageCompleted;
 import io.spotline.scheduler.SchedulerCommand.DiscardEntry;
 import io.spotline.scheduler.SchedulerCommand.SaveEntry;
 import io.spotline.scheduler.SchedulerEvent;
-import io.spotline.storage.manifest.FileLists;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.manifest.OutputManifest.Entry;
+import io.spotline.storage.object.ObjectChangedException;
+import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.output.PartCopier;
+import io.spotline.storage.output.PartCopier.PartCopy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
 
 /**
  * Saves completed branches by copying their checkpoints, output files and dependency records within
@@ -103,11 +110,13 @@ public final class CacheWriter {
         String checkpointUri = job.getDefinition().getCheckpointUri();
         List<Copy> copies = new ArrayList<>();
         int firstStageIndex = command.firstStageIndex();
-        for (CachedStage stage : command.entry().getStagesList()) {
+        CacheEntry.Builder entry = command.entry().toBuilder();
+        long outputBytes = 0;
+        for (CachedStage.Builder stage : entry.getStagesBuilderList()) {
             int index = stage.getShapeStageIndex();
             StageCompleted completion = stage.getCompletion();
             if (RetainedResults.isSink(command.stages().get(index))) {
-                addOutputFiles(command, command.stages().get(index), completion, copies);
+                outputBytes += copyOutputFiles(command, stage);
                 continue;
             }
             for (int taskIndex = 0; taskIndex < completion.getObjectIdsCount(); taskIndex++) {
@@ -122,7 +131,7 @@ public final class CacheWriter {
             }
         }
         StoredCache cache = catalog.getCache(CacheEntries.formatCachePath(job));
-        long byteCount = copies.stream().mapToLong(Copy::length).sum();
+        long byteCount = outputBytes + copies.stream().mapToLong(Copy::length).sum();
         // An earlier leader can have saved it.
         if (cache.hasEntry(command.entry(), byteCount)) {
             return;
@@ -138,7 +147,7 @@ public final class CacheWriter {
                                 DependencyRecords.formatUri(
                                         checkpointUri,
                                         CacheEntries.createDependencyId(job, id.getDigest()))));
-        cache.writeEntry(command.entry(), byteCount);
+        cache.writeEntry(entry.build(), byteCount);
     }
 
     private void copyRecord(String sourceUri, String uri) throws IOException {
@@ -148,25 +157,35 @@ public final class CacheWriter {
         }
     }
 
-    /** Every part of a branch's sink is a file list. */
-    private void addOutputFiles(
-            SaveEntry command, Stage sink, StageCompleted completion, List<Copy> copies)
-            throws IOException {
+    /** Copies the output files of the sink at {@code stage}, and returns their size. */
+    private long copyOutputFiles(SaveEntry command, CachedStage.Builder stage) throws IOException {
         JobDefinition job = command.job().getDefinition();
         String attemptsUri = OutputLayout.getAttemptsUri(job.getOutputUri(), job.getJobId());
         String filesUri = CacheEntries.formatFilesUri(command.job(), command.entry());
+        Stage sink = command.stages().get(stage.getShapeStageIndex());
         OutputCommit commit =
-                ReusedParts.describeCommit(job.getOutputUri(), job.getJobId(), sink, completion);
-        for (Entry list : OutputManifest.createManifest(commit, attemptsUri).files()) {
-            List<Entry> files = new ArrayList<>(FileLists.readList(store, list, attemptsUri));
-            files.add(list);
-            for (Entry file : files) {
-                copies.add(
-                        new Copy(
-                                StorageUris.joinUri(attemptsUri, file.object()),
-                                StorageUris.joinUri(filesUri, file.object()),
-                                file.length()));
+                ReusedParts.describeCommit(
+                        job.getOutputUri(), job.getJobId(), sink, stage.getCompletion());
+        List<Entry> parts = OutputManifest.createManifest(commit, attemptsUri).files();
+        Map<Entry, PartCopy> copiesByPart =
+                PartCopier.copyParts(
+                        store,
+                        parts.stream().collect(Collectors.toMap(part -> part, _ -> attemptsUri)),
+                        filesUri,
+                        store.listObjects(filesUri + "/").stream()
+                                .map(ObjectInfo::uri)
+                                .collect(Collectors.toSet()));
+        long byteCount = 0;
+        stage.getCompletionBuilder().clearVersionDigests();
+        for (Entry part : parts) {
+            PartCopy copy = Objects.requireNonNull(copiesByPart.get(part));
+            if (!copy.isComplete()) {
+                throw new ObjectChangedException(
+                        StorageUris.joinUri(attemptsUri, part.object()), null);
             }
+            stage.getCompletionBuilder().addVersionDigests(copy.getVersionDigest());
+            byteCount += copy.getByteCount();
         }
+        return byteCount;
     }
 }

@@ -1,6 +1,7 @@
 package io.spotline.coordinator.metadata;
 
 import io.spotline.protocol.message.GroupDescriptor;
+import io.spotline.storage.object.CopyResult;
 import io.spotline.storage.object.ListPage;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
@@ -147,7 +148,7 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public boolean copyObject(ObjectInfo source, String uri) throws IOException {
+    public CopyResult copyObject(ObjectInfo source, String uri) throws IOException {
         return sendChecked(uri, () -> store.copyObject(source, uri));
     }
 

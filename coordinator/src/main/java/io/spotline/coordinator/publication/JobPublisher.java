@@ -189,12 +189,14 @@ public final class JobPublisher {
                 return;
             }
         } else {
-            List<PartId> damagedParts = findDamagedParts(submission, proposal);
+            PartVerifier verifier = prepareVerification(submission, proposal);
+            List<PartId> damagedParts = verifier.findDamagedParts();
             verifyMarker(submission);
             if (!damagedParts.isEmpty()) {
                 rejectCommit(job, damagedParts);
                 return;
             }
+            recordVersionDigests(decision, verifier);
             try {
                 decision.setStagingName(publisher.stageOutput(commit));
             } catch (ObjectNotFoundException | ObjectChangedException e) {
@@ -213,6 +215,20 @@ public final class JobPublisher {
                                         .build()));
     }
 
+    /** A later leader then reads no file that this one has verified or copied. */
+    private static void recordVersionDigests(
+            CommitDecided.Builder decision, PartVerifier verifier) {
+        for (CommittedOutput.Builder output : decision.getOutputsBuilderList()) {
+            output.clearVersionDigests();
+            for (int index = 0;
+                    !output.hasContent() && index < output.getObjectIdsCount();
+                    index++) {
+                output.addVersionDigests(
+                        verifier.getVersionDigest(new PartId(output.getOutputName(), index)));
+            }
+        }
+    }
+
     private static void verifyMarker(JobSubmitted submission) throws IOException {
         JobDefinition job = submission.getDefinition();
         if (!StorageUris.isS3Uri(job.getOutputUri())) {
@@ -220,8 +236,8 @@ public final class JobPublisher {
         }
     }
 
-    /** First uploads the part files whose bytes are in {@code proposal}, and copies reused ones. */
-    private List<PartId> findDamagedParts(JobSubmitted submission, CommitDecided proposal)
+    /** Uploads the part files whose bytes are in {@code proposal}. */
+    private PartVerifier prepareVerification(JobSubmitted submission, CommitDecided proposal)
             throws IOException {
         JobDefinition job = submission.getDefinition();
         for (CommittedOutput output : proposal.getOutputsList()) {
@@ -240,11 +256,10 @@ public final class JobPublisher {
             }
         }
         return new PartVerifier(
-                        store,
-                        convertCommit(job, proposal),
-                        ReusedParts.findSourceUris(submission, proposal),
-                        getVerifiedObjects(job.getJobId()))
-                .findDamagedParts();
+                store,
+                convertCommit(job, proposal),
+                ReusedParts.findSourceUris(submission, proposal),
+                getVerifiedObjects(job.getJobId()));
     }
 
     private Set<ObjectInfo> getVerifiedObjects(long jobId) {
@@ -344,12 +359,12 @@ public final class JobPublisher {
         // Releases before 0.4.0 decided without a verification.
         if (!decision.getIsVerified()
                 && !publisher.holdsOutput(commit)
-                && !findDamagedParts(submission, decision).isEmpty()
+                && !prepareVerification(submission, decision).findDamagedParts().isEmpty()
                 && !publisher.holdsOutput(commit)) {
             throw new ObjectChangedException(
                     OutputLayout.getAttemptsUri(job.getOutputUri(), job.getJobId()), null);
         }
-        attempts.verifyParts();
+        attempts.verifyUnlessJustDecided();
         // The end of the tenure must not interrupt the withdrawal of a stale manifest.
         CompletableFuture<Boolean> publication = new CompletableFuture<>();
         // On a blocked mount, a virtual thread would keep its carrier thread.

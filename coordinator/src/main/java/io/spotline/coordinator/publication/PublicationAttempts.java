@@ -41,6 +41,7 @@ final class PublicationAttempts implements PublicationGuard {
     private volatile boolean isRefused;
     private volatile boolean wasRefusedBeforeAttempt;
     private volatile boolean hasAttempted;
+    private boolean isFirstCall = true;
 
     PublicationAttempts(
             PublishingTenure leader,
@@ -55,7 +56,19 @@ final class PublicationAttempts implements PublicationGuard {
         this.verifiedObjects = verifiedObjects;
     }
 
-    void verifyParts() throws IOException {
+    /**
+     * Finds damage before an attempt is recorded. The first attempt of the leader that has verified
+     * the parts for the decision needs only the check in {@link #beginAttempt}.
+     */
+    void verifyUnlessJustDecided() throws IOException {
+        boolean isJustDecided = isFirstCall && !verifiedObjects.isEmpty();
+        isFirstCall = false;
+        if (!isJustDecided) {
+            verifyParts();
+        }
+    }
+
+    private void verifyParts() throws IOException {
         publisher.verifyPendingParts(commit, decision.getStagingName(), verifiedObjects);
     }
 

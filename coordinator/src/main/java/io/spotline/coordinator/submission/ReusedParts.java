@@ -13,6 +13,7 @@ import io.spotline.protocol.message.StoredFiles;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.VersionDigests;
 import io.spotline.storage.output.PartVerifier.PartId;
 import io.spotline.storage.output.UnpublishedParts;
 import java.util.HashMap;
@@ -79,7 +80,10 @@ public final class ReusedParts {
                                         new OutputCommit.Part(
                                                 completion.getObjectIds(index),
                                                 completion.getStoredBytes(index),
-                                                completion.getDigests(index)))
+                                                completion.getDigests(index),
+                                                index < completion.getVersionDigestsCount()
+                                                        ? completion.getVersionDigests(index)
+                                                        : VersionDigests.NONE))
                         .toList();
         return new OutputCommit(
                 outputUri,

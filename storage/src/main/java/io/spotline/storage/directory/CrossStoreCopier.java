@@ -1,5 +1,6 @@
 package io.spotline.storage.directory;
 
+import io.spotline.storage.object.CopyResult;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
@@ -12,7 +13,12 @@ import java.nio.file.Path;
 public final class CrossStoreCopier {
     private CrossStoreCopier() {}
 
-    public static boolean copyObject(ObjectStore store, ObjectInfo source, String uri)
+    public static CopyResult copyObject(ObjectStore store, ObjectInfo source, String uri)
+            throws IOException {
+        return new CopyResult(createObject(store, source, uri));
+    }
+
+    private static boolean createObject(ObjectStore store, ObjectInfo source, String uri)
             throws IOException {
         if (store.findObject(uri).isPresent()) {
             return false;

@@ -1,5 +1,6 @@
 package io.spotline.storage.directory;
 
+import io.spotline.storage.object.CopyResult;
 import io.spotline.storage.object.ListPage;
 import io.spotline.storage.object.LocalFiles;
 import io.spotline.storage.object.ObjectChangedException;
@@ -160,7 +161,7 @@ public final class DirectoryObjectStore implements ObjectStore {
     }
 
     @Override
-    public boolean copyObject(ObjectInfo source, String uri) throws IOException {
+    public CopyResult copyObject(ObjectInfo source, String uri) throws IOException {
         return CrossStoreCopier.copyObject(this, source, uri);
     }
 

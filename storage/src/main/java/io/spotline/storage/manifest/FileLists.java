@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.storage.manifest.OutputManifest.Entry;
 import io.spotline.storage.object.ObjectChangedException;
+import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.VersionDigests;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +100,19 @@ public final class FileLists {
      */
     public static OutputManifest expandLists(
             ObjectStore store, OutputManifest manifest, String baseUri) throws IOException {
+        return expandLists(store, manifest, baseUri, Map.of());
+    }
+
+    /**
+     * Also gives the files of a list their own version digests, if {@code objectsByUri} has the
+     * versions that were verified.
+     */
+    public static OutputManifest expandLists(
+            ObjectStore store,
+            OutputManifest manifest,
+            String baseUri,
+            Map<String, ObjectInfo> objectsByUri)
+            throws IOException {
         List<Entry> lists = manifest.files().stream().filter(FileLists::isFileList).toList();
         if (lists.isEmpty()) {
             return manifest;
@@ -105,8 +121,16 @@ public final class FileLists {
         ParallelTransfers.transferAll(
                 lists.stream().filter(list -> list.length() > 0).toList(),
                 list -> {
-                    readList(store, list, baseUri)
-                            .forEach(file -> filesByPath.put(file.path(), file));
+                    List<Entry> files = listPartFiles(store, list, baseUri);
+                    boolean isVerified =
+                            list.hasVersionDigest(sumVersionDigests(files, baseUri, objectsByUri));
+                    for (Entry file : files.subList(1, files.size())) {
+                        long digest =
+                                isVerified
+                                        ? sumVersionDigests(List.of(file), baseUri, objectsByUri)
+                                        : VersionDigests.NONE;
+                        filesByPath.put(file.path(), file.withVersionDigest(digest));
+                    }
                     if (filesByPath.size() > MAX_FILE_COUNT) {
                         throw new OutputLimitException(baseUri, LIMIT_MESSAGE);
                     }
@@ -120,6 +144,32 @@ public final class FileLists {
                 manifest.outputs().stream()
                         .flatMap(name -> filesByOutput.getOrDefault(name, List.of()).stream())
                         .toList());
+    }
+
+    /** Returns {@code part}, followed by the files that it lists. */
+    public static List<Entry> listPartFiles(ObjectStore store, Entry part, String baseUri)
+            throws IOException {
+        List<Entry> files = new ArrayList<>(List.of(part));
+        if (isFileList(part) && part.length() > 0) {
+            files.addAll(readList(store, part, baseUri));
+        }
+        return files;
+    }
+
+    /**
+     * Returns {@link VersionDigests#NONE} unless {@code objectsByUri} has each of {@code files}.
+     */
+    public static long sumVersionDigests(
+            List<Entry> files, String baseUri, Map<String, ObjectInfo> objectsByUri) {
+        long digest = 0;
+        for (Entry file : files) {
+            ObjectInfo object = objectsByUri.get(StorageUris.joinUri(baseUri, file.object()));
+            if (object == null || object.length() != file.length()) {
+                return VersionDigests.NONE;
+            }
+            digest += VersionDigests.computeDigest(object, file.getDigest());
+        }
+        return digest;
     }
 
     public static List<Entry> readList(ObjectStore store, Entry list, String baseUri)

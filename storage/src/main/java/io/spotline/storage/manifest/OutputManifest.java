@@ -62,7 +62,7 @@ public record OutputManifest(
      * @param crc32c replaces {@code xxh3} in a file that was concatenated in the store; 8 digits
      * @param text whether a named file consists of the lines of {@code writeText} or {@code
      *     writeTsv}; null for a part, and up to release 0.3.0
-     * @param versionDigest see {@link VersionDigests}; only for a part in the S3 output of its job
+     * @param versionDigest see {@link VersionDigests}; only in the S3 output of the file's job
      */
     public record Entry(
             String path,
@@ -90,9 +90,22 @@ public record OutputManifest(
 
         /** Returns whether {@code version} is the one that was verified at its upload. */
         public boolean isVerifiedVersion(ObjectInfo version) {
-            return HexFormat.of()
-                    .toHexDigits(VersionDigests.computeDigest(version, getDigest()))
-                    .equals(versionDigest);
+            return hasVersionDigest(VersionDigests.computeDigest(version, getDigest()));
+        }
+
+        public boolean hasVersionDigest(long digest) {
+            return HexFormat.of().toHexDigits(digest).equals(versionDigest);
+        }
+
+        public Entry withVersionDigest(long digest) {
+            return new Entry(
+                    path,
+                    object,
+                    length,
+                    xxh3,
+                    crc32c,
+                    text,
+                    digest == VersionDigests.NONE ? null : HexFormat.of().toHexDigits(digest));
         }
 
         /** Returns {@code xxh3} or {@code crc32c}; see {@link ContentDigests}. */
@@ -169,15 +182,13 @@ public record OutputManifest(
                                 part.objectId());
                 files.add(
                         new Entry(
-                                path,
-                                attemptUri.substring(baseLength),
-                                part.length(),
-                                hex.toHexDigits(part.digest()),
-                                null,
-                                null,
-                                part.versionDigest() == VersionDigests.NONE
-                                        ? null
-                                        : hex.toHexDigits(part.versionDigest())));
+                                        path,
+                                        attemptUri.substring(baseLength),
+                                        part.length(),
+                                        hex.toHexDigits(part.digest()),
+                                        null,
+                                        null)
+                                .withVersionDigest(part.versionDigest()));
                 commitHash.putString(path).putLong(part.objectId()).putLong(part.digest());
             }
         }

@@ -143,10 +143,8 @@ public interface ObjectStore extends AutoCloseable {
      * Creates the object {@code uri} with the bytes of exactly the version {@code source}. Within
      * one S3 endpoint the server copies them; only between two endpoints do they pass through a
      * temporary file.
-     *
-     * @return false if an object exists, which stays; it can be this copy after a lost reply
      */
-    boolean copyObject(ObjectInfo source, String uri) throws IOException;
+    CopyResult copyObject(ObjectInfo source, String uri) throws IOException;
 
     /**
      * Copies a small object to {@code uri}, unless {@code sourceUri} is absent. Within one S3

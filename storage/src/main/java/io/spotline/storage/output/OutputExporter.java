@@ -3,6 +3,7 @@ package io.spotline.storage.output;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.object.ContentCheck;
+import io.spotline.storage.object.CopyResult;
 import io.spotline.storage.object.GlobPattern;
 import io.spotline.storage.object.IndexFiles;
 import io.spotline.storage.object.InputNames;
@@ -279,10 +280,15 @@ public final class OutputExporter {
         try {
             while (true) {
                 // A copy onto a damaged file fails if another process deletes that file meanwhile.
-                boolean isCreated =
-                        store.findObject(uri).isEmpty() && store.copyObject(source, uri);
+                CopyResult result =
+                        store.findObject(uri).isEmpty()
+                                ? store.copyObject(source, uri)
+                                : new CopyResult(false);
                 ObjectInfo copy = store.findObject(uri).orElse(null);
-                if (isIntactCopy(copy, file)) {
+                if ((copy != null
+                                && copy.equals(result.serverCopy())
+                                && file.isVerifiedVersion(source))
+                        || isIntactCopy(copy, file)) {
                     break;
                 }
                 if (!new OutputReader(store).hasContent(source, file)) {
@@ -294,7 +300,7 @@ public final class OutputExporter {
                 }
                 checkClaim();
                 if (copy != null) {
-                    if (isCreated) {
+                    if (result.isCreated()) {
                         throw new StorageException(
                                 uri,
                                 "the copy %s differs from its source %s"

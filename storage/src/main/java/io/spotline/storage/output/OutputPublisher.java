@@ -225,7 +225,7 @@ public final class OutputPublisher {
         Set<String> partUris =
                 listPartUris(attemptsUri, OutputManifest.createManifest(commit, attemptsUri));
         return !partUris.isEmpty()
-                && Collections.disjoint(partUris, listLengths(attemptsUri).keySet());
+                && Collections.disjoint(partUris, listObjects(attemptsUri).keySet());
     }
 
     /**
@@ -274,7 +274,7 @@ public final class OutputPublisher {
             return;
         }
         store.abortUploads(attemptsUri);
-        Set<String> presentUris = listLengths(attemptsUri).keySet();
+        Set<String> presentUris = listObjects(attemptsUri).keySet();
         Set<String> uris = new HashSet<>(presentUris);
         uris.removeIf(OutputLayout.createAttemptMatcher(commit).negate());
         OutputManifest parts = OutputManifest.createManifest(commit, outputUri);
@@ -321,7 +321,7 @@ public final class OutputPublisher {
             return;
         }
         store.abortUploads(attemptsUri);
-        Set<String> uris = new HashSet<>(listLengths(attemptsUri).keySet());
+        Set<String> uris = new HashSet<>(listObjects(attemptsUri).keySet());
         Optional<OutputManifest> manifest = findOwnManifest(outputUri, jobId);
         if (manifest.isPresent()) {
             Set<String> publishedDirectoryUris =
@@ -369,7 +369,16 @@ public final class OutputPublisher {
                 if (isPublished(commit)) {
                     return;
                 }
-                manifest = FileLists.expandLists(store, parts, outputUri);
+                manifest =
+                        FileLists.expandLists(
+                                store,
+                                parts,
+                                outputUri,
+                                parts.files().stream().anyMatch(FileLists::isFileList)
+                                        ? listObjects(
+                                                OutputLayout.getAttemptsUri(
+                                                        outputUri, commit.jobId()))
+                                        : Map.of());
                 if (putManifest(commit, manifest, guard) || isPublished(commit)) {
                     break;
                 }
@@ -570,25 +579,24 @@ public final class OutputPublisher {
 
     private void checkParts(OutputCommit commit, OutputManifest manifest, String baseUri)
             throws IOException {
-        Map<String, Long> lengthsByUri =
-                listLengths(OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId()));
+        Map<String, ObjectInfo> objectsByUri =
+                listObjects(OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId()));
         for (OutputManifest.Entry file : manifest.files()) {
             String uri = StorageUris.joinUri(baseUri, file.object());
             // Listings of some S3-compatible servers lag behind writes.
-            Long listedLength = lengthsByUri.get(uri);
-            long length = listedLength == null ? store.headObject(uri).length() : listedLength;
+            ObjectInfo listed = objectsByUri.get(uri);
+            long length = (listed == null ? store.headObject(uri) : listed).length();
             if (length != file.length()) {
                 throw new ObjectChangedException(uri, null);
             }
         }
     }
 
-    private Map<String, Long> listLengths(String directoryUri) throws IOException {
-        Map<String, Long> lengthsByUri = new HashMap<>();
-        for (ObjectInfo object : store.listObjects(directoryUri + "/")) {
-            lengthsByUri.put(object.uri(), object.length());
-        }
-        return lengthsByUri;
+    private Map<String, ObjectInfo> listObjects(String directoryUri) throws IOException {
+        Map<String, ObjectInfo> objectsByUri = new HashMap<>();
+        store.listObjects(directoryUri + "/")
+                .forEach(object -> objectsByUri.put(object.uri(), object));
+        return objectsByUri;
     }
 
     private static void checkRenameTarget(String outputUri, Path directory) throws IOException {

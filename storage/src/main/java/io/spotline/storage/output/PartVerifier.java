@@ -11,18 +11,16 @@ import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import io.spotline.storage.object.StorageUris;
-import io.spotline.storage.object.VersionDigests;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Finds the parts of a commit that must be written again, by reading each file that is not the
@@ -33,11 +31,12 @@ public final class PartVerifier {
     public record PartId(String outputName, int partitionIndex) {}
 
     private final ObjectStore store;
-    private final OutputCommit commit;
     private final Map<PartId, String> sourceUrisByPart;
     private final Set<ObjectInfo> verifiedObjects;
     private final String attemptsUri;
-    private final Map<String, ObjectInfo> listedObjectsByUri = new HashMap<>();
+    private final Map<PartId, Entry> entriesByPart = new LinkedHashMap<>();
+    private final Map<PartId, List<Entry>> filesByPart = new ConcurrentHashMap<>();
+    private final Map<String, ObjectInfo> objectsByUri = new ConcurrentHashMap<>();
 
     /**
      * Creates a verifier for one check.
@@ -53,106 +52,103 @@ public final class PartVerifier {
             Set<ObjectInfo> verifiedObjects) {
         this.verifiedObjects = verifiedObjects;
         this.store = store;
-        this.commit = commit;
         this.sourceUrisByPart = sourceUrisByPart;
         attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId());
+        Iterator<Entry> entries =
+                OutputManifest.createManifest(commit, attemptsUri).files().iterator();
+        for (OutputCommit.Output output : commit.outputs()) {
+            for (int index = 0; index < output.parts().size(); index++) {
+                entriesByPart.put(new PartId(output.name(), index), entries.next());
+            }
+        }
     }
 
     /** Returns the parts that are absent or damaged, or list such a file, in the commit's order. */
     public List<PartId> findDamagedParts() throws IOException {
-        store.listObjects(attemptsUri + "/")
-                .forEach(object -> listedObjectsByUri.put(object.uri(), object));
-        List<Entry> entries = OutputManifest.createManifest(commit, attemptsUri).files();
-        List<PartId> parts = new ArrayList<>();
-        Map<PartId, Entry> entriesByPart = new HashMap<>();
-        for (OutputCommit.Output output : commit.outputs()) {
-            for (int index = 0; index < output.parts().size(); index++) {
-                PartId part = new PartId(output.name(), index);
-                entriesByPart.put(part, entries.get(parts.size()));
-                parts.add(part);
-            }
-        }
-        ParallelTransfers.transferAll(entries, this::adoptVerification);
+        listAttempts();
+        copyReusedParts();
         Set<PartId> damagedParts = ConcurrentHashMap.newKeySet();
-        Queue<Map.Entry<PartId, Entry>> listedFiles = new ConcurrentLinkedQueue<>();
-        verifyFiles(
+        ParallelTransfers.transferAll(
                 List.copyOf(entriesByPart.entrySet()),
-                damagedParts,
                 part -> {
-                    if (FileLists.isFileList(part.getValue()) && part.getValue().length() > 0) {
-                        FileLists.readList(store, part.getValue(), attemptsUri)
-                                .forEach(file -> listedFiles.add(Map.entry(part.getKey(), file)));
+                    try {
+                        filesByPart.put(
+                                part.getKey(),
+                                FileLists.listPartFiles(store, part.getValue(), attemptsUri));
+                    } catch (ObjectNotFoundException | ObjectChangedException _) {
+                        damagedParts.add(part.getKey());
                     }
                 });
-        verifyFiles(List.copyOf(listedFiles), damagedParts, _ -> {});
-        parts.retainAll(damagedParts);
-        return parts;
-    }
-
-    /**
-     * Counts {@code part} and the files that it lists as verified, if their versions are unchanged.
-     */
-    private void adoptVerification(Entry part) throws IOException {
-        if (part.versionDigest() == null) {
-            return;
-        }
-        List<Entry> files = new ArrayList<>(List.of(part));
-        if (FileLists.isFileList(part) && part.length() > 0) {
-            try {
-                files.addAll(FileLists.readList(store, part, attemptsUri));
-            } catch (ObjectNotFoundException | ObjectChangedException _) {
-                return;
-            }
-        }
-        List<ObjectInfo> objects = new ArrayList<>();
-        long versionDigest = 0;
-        for (Entry file : files) {
-            ObjectInfo object =
-                    listedObjectsByUri.get(StorageUris.joinUri(attemptsUri, file.object()));
-            if (object == null || object.length() != file.length()) {
-                return;
-            }
-            objects.add(object);
-            versionDigest += VersionDigests.computeDigest(object, file.getDigest());
-        }
-        if (HexFormat.of().toHexDigits(versionDigest).equals(part.versionDigest())) {
-            verifiedObjects.addAll(objects);
-        }
-    }
-
-    /** Adds the part of each absent or damaged one of {@code files} to {@code damagedParts}. */
-    private void verifyFiles(
-            List<Map.Entry<PartId, Entry>> files,
-            Set<PartId> damagedParts,
-            ParallelTransfers.Transfer<Map.Entry<PartId, Entry>> intactFileHandler)
-            throws IOException {
+        List<Map.Entry<PartId, Entry>> unverifiedFiles = new ArrayList<>();
+        filesByPart.forEach(
+                (part, files) -> {
+                    if (!files.getFirst().hasVersionDigest(getVersionDigest(part))) {
+                        files.forEach(file -> unverifiedFiles.add(Map.entry(part, file)));
+                    } else {
+                        files.forEach(
+                                file ->
+                                        verifiedObjects.add(
+                                                Objects.requireNonNull(
+                                                        objectsByUri.get(getUri(file)))));
+                    }
+                });
         ParallelTransfers.transferAll(
-                files,
+                unverifiedFiles,
                 file -> {
-                    try {
-                        if (isFileIntact(file.getKey(), file.getValue())) {
-                            intactFileHandler.transferItem(file);
-                        } else {
-                            damagedParts.add(file.getKey());
-                        }
-                    } catch (ObjectNotFoundException | ObjectChangedException _) {
+                    if (!isFileIntact(file.getValue())) {
                         damagedParts.add(file.getKey());
                     }
                 });
+        return entriesByPart.keySet().stream().filter(damagedParts::contains).toList();
     }
 
-    private boolean isFileIntact(PartId part, Entry file) throws IOException {
-        String uri = StorageUris.joinUri(attemptsUri, file.object());
-        String sourceUri = sourceUrisByPart.get(part);
-        Optional<ObjectInfo> listed = Optional.ofNullable(listedObjectsByUri.get(uri));
-        if (listed.isEmpty() && sourceUri != null) {
-            store.copyObject(store.headObject(StorageUris.joinUri(sourceUri, file.object())), uri);
+    /** Returns that of the versions which {@link #findDamagedParts} has found intact. */
+    public long getVersionDigest(PartId part) {
+        return FileLists.sumVersionDigests(
+                Objects.requireNonNull(filesByPart.get(part)), attemptsUri, objectsByUri);
+    }
+
+    private void listAttempts() throws IOException {
+        store.listObjects(attemptsUri + "/")
+                .forEach(object -> objectsByUri.put(object.uri(), object));
+    }
+
+    private void copyReusedParts() throws IOException {
+        Map<Entry, String> sourceUrisByEntry = new HashMap<>();
+        sourceUrisByPart.forEach(
+                (part, sourceUri) ->
+                        sourceUrisByEntry.put(
+                                Objects.requireNonNull(entriesByPart.get(part)), sourceUri));
+        if (sourceUrisByEntry.isEmpty()) {
+            return;
         }
-        // Listings of some S3-compatible servers lag behind writes.
-        ObjectInfo object = listed.isPresent() ? listed.get() : store.headObject(uri);
-        if (!verifiedObjects.contains(object) && new OutputReader(store).hasContent(object, file)) {
-            verifiedObjects.add(object);
+        Map<Entry, PartCopier.PartCopy> copiesByEntry =
+                PartCopier.copyParts(store, sourceUrisByEntry, attemptsUri, objectsByUri.keySet());
+        entriesByPart.replaceAll(
+                (_, entry) -> {
+                    PartCopier.PartCopy copy = copiesByEntry.get(entry);
+                    return copy == null ? entry : entry.withVersionDigest(copy.getVersionDigest());
+                });
+        listAttempts();
+    }
+
+    private String getUri(Entry file) {
+        return StorageUris.joinUri(attemptsUri, file.object());
+    }
+
+    private boolean isFileIntact(Entry file) throws IOException {
+        try {
+            // Listings of some S3-compatible servers lag behind writes.
+            ObjectInfo listed = objectsByUri.get(getUri(file));
+            ObjectInfo object = listed != null ? listed : store.headObject(getUri(file));
+            objectsByUri.put(object.uri(), object);
+            if (!verifiedObjects.contains(object)
+                    && new OutputReader(store).hasContent(object, file)) {
+                verifiedObjects.add(object);
+            }
+            return verifiedObjects.contains(object);
+        } catch (ObjectNotFoundException | ObjectChangedException _) {
+            return false;
         }
-        return verifiedObjects.contains(object);
     }
 }

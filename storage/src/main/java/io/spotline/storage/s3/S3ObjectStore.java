@@ -1,5 +1,6 @@
 package io.spotline.storage.s3;
 
+import io.spotline.storage.object.CopyResult;
 import io.spotline.storage.object.ListPage;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
@@ -212,7 +213,7 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public boolean copyObject(ObjectInfo source, String uri) throws IOException {
+    public CopyResult copyObject(ObjectInfo source, String uri) throws IOException {
         try (var writer =
                 new S3ObjectWriter(this, client, requests, uploader, uri, source.length())) {
             return writer.copyObject(source, partBytes);

@@ -1,6 +1,7 @@
 package io.spotline.storage.s3;
 
 import io.spotline.storage.object.BackgroundTransfers;
+import io.spotline.storage.object.CopyResult;
 import io.spotline.storage.object.Crc32c;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
@@ -13,6 +14,7 @@ import io.spotline.storage.object.StoreUnavailableException;
 import io.spotline.storage.object.ValidatedUpload;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -27,8 +29,11 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.CopyPartResult;
+import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.UploadPartCopyRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
@@ -41,6 +46,8 @@ final class S3ObjectWriter implements ObjectWriter {
     private static final int UPLOAD_WEIGHT = 4;
     private static final int COPY_WEIGHT = 1;
 
+    private static final int MAX_SOURCE_CHANGE_COUNT = 3;
+
     private final ObjectStore store;
     private final S3Client client;
     private final S3Requests requests;
@@ -52,6 +59,8 @@ final class S3ObjectWriter implements ObjectWriter {
     private final Map<Integer, CompletedPart> partsByNumber = new ConcurrentSkipListMap<>();
     private final List<byte[]> pendingArrays = new ArrayList<>();
     private long pendingBytes;
+    private long objectLength;
+    private int objectCrc;
     private int partCount;
     private @Nullable String openUploadId;
 
@@ -77,6 +86,7 @@ final class S3ObjectWriter implements ObjectWriter {
 
     @Override
     public void appendBytes(byte[] bytes) throws IOException {
+        countBytes(bytes.length, Crc32c.computeCrc(bytes));
         pendingArrays.add(bytes);
         pendingBytes += bytes.length;
         if (pendingBytes >= minPartBytes) {
@@ -89,17 +99,53 @@ final class S3ObjectWriter implements ObjectWriter {
         if (pendingBytes > 0 || length < minPartBytes) {
             appendBytes(ObjectWriter.readSource(store, sourceUri, length, crc32c));
         } else {
+            countBytes(length, crc32c);
             startPart(
                     UPLOAD_WEIGHT,
-                    (uploadId, partNumber) -> {
-                        var _ = ObjectWriter.readSource(store, sourceUri, length, crc32c);
-                        return copyPart(
-                                sourceUri,
-                                UploadPartCopyRequest.builder(),
-                                length,
-                                uploadId,
-                                partNumber);
-                    });
+                    (uploadId, partNumber) ->
+                            copyVerifiedSource(sourceUri, length, crc32c, uploadId, partNumber));
+        }
+    }
+
+    private void countBytes(long length, int crc32c) {
+        objectLength += length;
+        objectCrc = Crc32c.combineCrcs(objectCrc, crc32c, length);
+    }
+
+    private CompletedPart.Builder copyVerifiedSource(
+            String sourceUri, long length, int crc32c, String uploadId, int partNumber)
+            throws IOException {
+        for (int changeCount = 0; ; changeCount++) {
+            HeadObjectRequest request =
+                    HeadObjectRequest.builder()
+                            .bucket(StorageUris.getBucket(sourceUri))
+                            .key(StorageUris.getKey(sourceUri))
+                            .checksumMode(ChecksumMode.ENABLED)
+                            .build();
+            HeadObjectResponse head =
+                    requests.sendWithRetries(sourceUri, _ -> client.headObject(request));
+            var source =
+                    new ObjectInfo(
+                            sourceUri, head.contentLength(), S3ObjectStore.quoteEtag(head.eTag()));
+            try {
+                if (source.length() != length
+                        || !S3Uploader.encodeCrc(crc32c).equals(head.checksumCRC32C())) {
+                    try (InputStream input = store.openObject(source, 0)) {
+                        var _ =
+                                ObjectWriter.verifySource(
+                                        sourceUri, input.readAllBytes(), length, crc32c);
+                    }
+                }
+                var selection = UploadPartCopyRequest.builder().copySourceIfMatch(source.etag());
+                return copyPart(sourceUri, selection, length, uploadId, partNumber);
+            } catch (StorageException e) {
+                // Another attempt can have replaced the source by equal bytes.
+                if (e instanceof StoreUnavailableException
+                        || changeCount == MAX_SOURCE_CHANGE_COUNT
+                        || store.headObject(sourceUri).equals(source)) {
+                    throw e;
+                }
+            }
         }
     }
 
@@ -107,14 +153,14 @@ final class S3ObjectWriter implements ObjectWriter {
      * Writes and completes the object as a copy of {@code source}. Ranges are copied in parallel. A
      * small object is a multipart upload too, because MinIO ignores If-None-Match in CopyObject.
      */
-    boolean copyObject(ObjectInfo source, long preferredPartBytes) throws IOException {
+    CopyResult copyObject(ObjectInfo source, long preferredPartBytes) throws IOException {
         long partBytes = S3Uploader.computePartBytes(source.length(), preferredPartBytes);
         try {
             if (source.length() == 0) {
                 if (!store.headObject(source.uri()).equals(source)) {
                     throw new ObjectChangedException(source.uri(), null);
                 }
-                return store.putIfAbsent(uri, new byte[0]);
+                return new CopyResult(store.putIfAbsent(uri, new byte[0]));
             }
             for (long offset = 0; offset < source.length(); offset += partBytes) {
                 var range = UploadPartCopyRequest.builder().copySourceIfMatch(source.etag());
@@ -128,8 +174,8 @@ final class S3ObjectWriter implements ObjectWriter {
                         (uploadId, partNumber) ->
                                 copyPart(source.uri(), range, length, uploadId, partNumber));
             }
-            completeUpload(Objects.requireNonNull(openUploadId), "*");
-            return true;
+            String etag = completeUpload(Objects.requireNonNull(openUploadId), "*");
+            return new CopyResult(true, new ObjectInfo(uri, source.length(), etag));
         } catch (StorageException e) {
             // The replies do not say whether they refer to the source or to the destination.
             if (e instanceof StoreUnavailableException) {
@@ -139,7 +185,7 @@ final class S3ObjectWriter implements ObjectWriter {
                 throw new ObjectChangedException(source.uri(), e);
             }
             if (store.findObject(uri).isPresent()) {
-                return false;
+                return new CopyResult(false);
             }
             throw e;
         }
@@ -166,24 +212,29 @@ final class S3ObjectWriter implements ObjectWriter {
         if (pendingBytes > 0) {
             uploadPendingBytes();
         }
-        completeUpload(uploadId, null);
-        // No checksum covers the copied parts.
-        return Optional.empty();
+        // The store has verified the MD5 of each uploaded part, and copied only verified versions.
+        ObjectInfo version = new ObjectInfo(uri, objectLength, completeUpload(uploadId, null));
+        return Optional.of(new ValidatedUpload(version, HexFormat.of().toHexDigits(objectCrc)));
     }
 
-    private void completeUpload(String uploadId, @Nullable String ifNoneMatch) throws IOException {
+    /** Returns the ETag. */
+    private String completeUpload(String uploadId, @Nullable String ifNoneMatch)
+            throws IOException {
         transfers.awaitTransfers();
         List<CompletedPart> parts = List.copyOf(partsByNumber.values());
-        sendToUpload(
-                progress ->
-                        uploader.sendComplete(
-                                uri,
-                                uploadId,
-                                uploadToken,
-                                parts,
-                                new S3Uploader.Precondition(/* ifMatch= */ null, ifNoneMatch),
-                                progress));
+        String etag =
+                sendToUpload(
+                        progress ->
+                                uploader.sendComplete(
+                                        uri,
+                                        uploadId,
+                                        uploadToken,
+                                        parts,
+                                        new S3Uploader.Precondition(
+                                                /* ifMatch= */ null, ifNoneMatch),
+                                        progress));
         openUploadId = null;
+        return S3ObjectStore.quoteEtag(etag);
     }
 
     @Override

@@ -71,7 +71,9 @@ public final class S3Uploader {
             CRC32C crc = new CRC32C();
             crc.update(content);
             return new Body(
-                    () -> new ByteArrayInputStream(content), content.length, encodeCrc(crc));
+                    () -> new ByteArrayInputStream(content),
+                    content.length,
+                    encodeCrc((int) crc.getValue()));
         }
 
         RequestBody createRequestBody(S3Requests.Progress progress) {
@@ -294,9 +296,8 @@ public final class S3Uploader {
         }
     }
 
-    private static String encodeCrc(CRC32C crc) {
-        return Base64.getEncoder()
-                .encodeToString(ByteBuffer.allocate(4).putInt((int) crc.getValue()).array());
+    static String encodeCrc(int crc32c) {
+        return Base64.getEncoder().encodeToString(ByteBuffer.allocate(4).putInt(crc32c).array());
     }
 
     /** An open file, so that an upload survives the file's deletion. */
@@ -325,7 +326,8 @@ public final class S3Uploader {
                     openRange(startOffset, length),
                     (buffer, byteCount) -> crc.update(buffer, 0, byteCount),
                     (buffer, byteCount) -> digest.putBytes(buffer, 0, byteCount));
-            return new Body(() -> openRange(startOffset, length), length, encodeCrc(crc));
+            return new Body(
+                    () -> openRange(startOffset, length), length, encodeCrc((int) crc.getValue()));
         }
 
         // Not a FileChannel: interrupting a stalled attempt would close that for the next one.

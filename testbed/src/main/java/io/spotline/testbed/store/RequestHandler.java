@@ -44,6 +44,7 @@ final class RequestHandler {
     private final S3Operations operations;
     private final BandwidthLimiter.Registry limiters;
     private final RequestLog requestLog;
+    private final StoredChecksums checksums = new StoredChecksums();
     private final FaultInjector faults = new FaultInjector();
 
     RequestHandler(
@@ -176,6 +177,13 @@ final class RequestHandler {
                 }
                 S3Response response =
                         operations.applyRequest(operation, request, payloadFile, document);
+                if (operation == Operation.PUT_OBJECT) {
+                    checksums.addHeaders(response.headers().get("ETag"), checksumHeaders);
+                } else if (operation == Operation.HEAD_OBJECT
+                        && "ENABLED".equals(request.getHeader("x-amz-checksum-mode"))
+                        && request.getHeader("Range") == null) {
+                    checksumHeaders = checksums.findHeaders(response.headers().get("ETag"));
+                }
                 checksumHeaders.forEach(response::setHeader);
                 return response;
             } finally {

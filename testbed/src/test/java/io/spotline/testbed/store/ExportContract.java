@@ -11,6 +11,7 @@ import io.spotline.storage.input.Globs;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
+import io.spotline.storage.object.CopyResult;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
@@ -52,8 +53,9 @@ interface ExportContract extends AssembledFilesContract {
         getStore().putBytes(sourceUri, content);
         ObjectInfo source = getStore().headObject(sourceUri);
 
-        getStore().copyObject(source, getBaseUri() + "copy +%20");
+        ObjectInfo copy = getStore().copyObject(source, getBaseUri() + "copy +%20").serverCopy();
 
+        assertThat(copy).isIn(null, getStore().headObject(getBaseUri() + "copy +%20"));
         assertThat(Arrays.mismatch(getStore().readBytes(getBaseUri() + "copy +%20"), content))
                 .isEqualTo(-1);
         getStore().putBytes(sourceUri, new byte[length + 1]);
@@ -75,7 +77,8 @@ interface ExportContract extends AssembledFilesContract {
                         getStore()
                                 .copyObject(
                                         getStore().headObject(getBaseUri() + "source"),
-                                        getBaseUri() + "copy"))
+                                        getBaseUri() + "copy")
+                                .isCreated())
                 .isFalse();
         assertThat(getStore().headObject(getBaseUri() + "copy").length()).isEqualTo(2);
     }
@@ -237,7 +240,7 @@ interface ExportContract extends AssembledFilesContract {
                 (_, method, arguments) -> {
                     Object result = invokeStore(method, arguments);
                     if (method.getName().equals("copyObject")) {
-                        copyResults.add(result);
+                        copyResults.add(((CopyResult) result).isCreated());
                     }
                     return result;
                 });

@@ -112,7 +112,10 @@ class StalledUploadTest extends StoreServerFixture {
         store.putBytes("s3://data/source", content);
         faults.addRule(createRule("PUT", "object", Action.HOLD_AFTER));
         try (ObjectStore client = createStoreWithTimeouts(STALL_TIMEOUT, StoreFixtures.TIMEOUT)) {
-            assertThat(client.copyObject(store.headObject("s3://data/source"), URI_TEXT)).isTrue();
+            assertThat(
+                            client.copyObject(store.headObject("s3://data/source"), URI_TEXT)
+                                    .isCreated())
+                    .isTrue();
         }
         // Under load, the repetition itself can need an extension.
         assertThat(readRequestLog("HEAD_BUCKET")).hasSizeLessThan(5);
@@ -130,7 +133,8 @@ class StalledUploadTest extends StoreServerFixture {
                     startTask(
                             () ->
                                     client.copyObject(
-                                            store.headObject("s3://data/source"), URI_TEXT));
+                                                    store.headObject("s3://data/source"), URI_TEXT)
+                                            .isCreated());
             waitUntil(
                     "the copy has ended or its timeout was extended",
                     () -> copy.isDone() || !readRequestLog("HEAD_BUCKET").isEmpty());
