@@ -1,4 +1,7 @@
 package io.spotline.cli.simulate;
+import io.spotline.cli.error.ExitCode;
+import io.spotline.cli.error.CommandException;
+import io.spotline.testbed.simulation.BranchProfiles;
 
 import io.spotline.cli.option.Converters.ByteSize;
 import io.spotline.cli.option.Converters.PositiveCount;
@@ -40,6 +43,10 @@ final class ScenarioOptions {
             description =
                     "Simulates the completed job of this JSON report. Default: the full-size job.")
     private @Nullable Path jobReportPath;
+
+    @Option(names = "--branches", paramLabel = "N", converter = PositiveCount.class,
+            description = "Simulates the full-size night as N samples, each a branch, instead of a chain of shuffles.")
+    private @Nullable Integer branchCount;
 
     @Option(
             names = "--data-scale",
@@ -234,8 +241,10 @@ final class ScenarioOptions {
 
     Scenario createBaseline(boolean isShared) throws IOException {
         NetworkProfile network = networkOptions.createProfile();
-        JobProfile job =
-                jobReportPath == null
+        if (branchCount != null && jobReportPath != null) {
+            throw new CommandException(ExitCode.USAGE, "--branches and --job-report exclude each other");
+        }
+        JobProfile job = branchCount != null ? BranchProfiles.createFullSize(branchCount, isShared) : jobReportPath == null
                         ? JobProfile.createFullSize(isShared)
                         : JobProfile.fromReport(ExperimentFiles.readReport(jobReportPath), network);
         job = job.scaleData(dataScale);

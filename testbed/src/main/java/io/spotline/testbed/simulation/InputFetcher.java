@@ -52,7 +52,7 @@ final class InputFetcher {
     void checkLocationTables(TaskAttempt attempt) {
         for (int index = attempt.inputIndex; index < attempt.spec.getInputsCount(); index++) {
             if (attempt.needsInputs() && needsHolders(attempt, index)) {
-                worker.inputs.getTable(attempt.partition.stage.getInputStage(index));
+                worker.inputs.getTable(attempt.partition.stage.getInputStage(attempt.spec, index));
             }
         }
     }
@@ -68,12 +68,12 @@ final class InputFetcher {
         InputRange range = attempt.spec.getInputs(inputIndex);
         return getInputKind(attempt, inputIndex) == InputKind.INPUT_KIND_BROADCAST
                 ? !worker.inputs.isBroadcastCached(
-                        attempt.partition.stage.getInputStage(inputIndex))
+                        attempt.partition.stage.getInputStage(attempt.spec, inputIndex))
                 : range.getFirstPartition() < range.getEndPartition();
     }
 
     private void startFetch(TaskAttempt attempt, int inputIndex, Runnable onCompletion) {
-        SimulatedStage inputStage = attempt.partition.stage.getInputStage(inputIndex);
+        SimulatedStage inputStage = attempt.partition.stage.getInputStage(attempt.spec, inputIndex);
         LocationTable table = worker.inputs.getTable(inputStage);
         StripeTable stripes = table.stripes;
         if (stripes != null && getInputKind(attempt, inputIndex) == InputKind.INPUT_KIND_SHUFFLE) {
@@ -148,7 +148,7 @@ final class InputFetcher {
                     || attempt.stripedInputs.get(attempt.inputIndex)) {
                 continue;
             }
-            SimulatedStage inputStage = attempt.partition.stage.getInputStage(attempt.inputIndex);
+            SimulatedStage inputStage = attempt.partition.stage.getInputStage(attempt.spec, attempt.inputIndex);
             InputRange range = attempt.spec.getInputs(attempt.inputIndex);
             LocationTable table = worker.inputs.getTable(inputStage);
             if (cluster.hasPrivateTables) {

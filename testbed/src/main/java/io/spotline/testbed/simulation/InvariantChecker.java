@@ -1,4 +1,6 @@
 package io.spotline.testbed.simulation;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 import io.spotline.plan.Positions;
 import io.spotline.protocol.JobStates;
@@ -105,11 +107,11 @@ final class InvariantChecker {
         switch (record.getRecordCase()) {
             case STAGE_COMPLETED -> {
                 StageCompleted completion = record.getStageCompleted();
-                checkCompletion(job.stages.get(completion.getStageIndex()), completion);
+                checkCompletion(job.getStage(completion.getStageIndex()), completion);
             }
             case CHECKPOINT_SAVED -> {
                 CheckpointSaved saved = record.getCheckpointSaved();
-                SimulatedStage stage = job.stages.get(saved.getStageIndex());
+                SimulatedStage stage = job.getStage(saved.getStageIndex());
                 require(
                         !stage.isCheckpointReleased,
                         "%s was checkpointed after its release",
@@ -118,7 +120,7 @@ final class InvariantChecker {
             }
             case CHECKPOINT_REPAIRED -> {
                 CheckpointRepaired repair = record.getCheckpointRepaired();
-                SimulatedStage stage = job.stages.get(repair.getStageIndex());
+                SimulatedStage stage = job.getStage(repair.getStageIndex());
                 require(
                         stage.checkpointObjectIds.length > 0,
                         "%s has no checkpoint to repair",
@@ -129,7 +131,7 @@ final class InvariantChecker {
             }
             case CHECKPOINT_RELEASED -> {
                 SimulatedStage stage =
-                        job.stages.get(record.getCheckpointReleased().getStageIndex());
+                        job.getStage(record.getCheckpointReleased().getStageIndex());
                 require(
                         !stage.hasSavedCheckpoint()
                                 || !hasUncoveredConsumer(
@@ -208,12 +210,12 @@ final class InvariantChecker {
         SimulatedStage stage = partition.stage;
         require(
                 spec.getLayout().getTaskCount() == stage.partitions.length
-                        && spec.getInputsCount() == stage.profile.inputs().size(),
+                        && spec.getInputsCount() == (spec.getStageInputsCount() > 0 ? spec.getStageInputsCount() : stage.profile.inputs().size()),
                 "the task for %s has a wrong layout or input count",
                 partition);
         for (int inputIndex = 0; inputIndex < spec.getInputsCount(); inputIndex++) {
             require(
-                    stage.getInputStage(inputIndex).completion != null,
+                    stage.getInputStage(spec, inputIndex).completion != null,
                     "the task for %s was sent before stage_completed of its inputs was committed",
                     partition);
         }
@@ -276,7 +278,7 @@ final class InvariantChecker {
             Predicate<SimulatedStage> isDamaged) {
         List<SimulatedStage> stages = stage.job.stages;
         boolean[] isRead = new boolean[stages.size()];
-        for (int index = stages.size() - 1; index > stage.stageIndex; index--) {
+        for (int index = stages.size() - 1; index > stage.profileIndex; index--) {
             SimulatedStage consumer = stages.get(index);
             if (consumer.completion == null
                     || isDamaged.test(consumer)
@@ -284,7 +286,7 @@ final class InvariantChecker {
                 consumer.profile.inputs().forEach(input -> isRead[input.getStageIndex()] = true);
             }
         }
-        return isRead[stage.stageIndex];
+        return isRead[stage.profileIndex];
     }
 
     private static void checkCompletion(SimulatedStage stage, StageCompleted completion) {
@@ -322,30 +324,21 @@ final class InvariantChecker {
     }
 
     private static void checkCommit(SimulatedJob job, CommitDecided commit) {
-        List<SimulatedStage> sinks =
-                job.stages.stream().filter(stage -> stage.profile.isSink()).toList();
-        require(
-                commit.getOutputsCount() == sinks.size(),
-                "the commit of job %s has a wrong number of outputs",
-                job.jobId);
-        for (SimulatedStage sink : sinks) {
-            CommittedOutput output =
-                    commit.getOutputsList().stream()
-                            .filter(
-                                    candidate ->
-                                            candidate.getOutputName().equals(sink.profile.name()))
-                            .findFirst()
-                            .orElse(CommittedOutput.getDefaultInstance());
-            checkObjects(sink, output.getObjectIdsList());
-            require(
-                    output.getDigestsList().equals(getCompletion(sink).getDigestsList())
-                            && output.getLengthsList()
-                                    .equals(
-                                            Arrays.stream(sink.partitions)
-                                                    .map(partition -> partition.storedBytes)
-                                                    .toList()),
-                    "the commit of %s has wrong digests or lengths",
-                    sink);
+        Map<String, List<SimulatedStage>> sinksByOutputName =
+                job.stages.stream().filter(stage -> stage.profile.isSink()).collect(Collectors.groupingBy(sink -> sink.plan.getOutputName()));
+        require(commit.getOutputsCount() == sinksByOutputName.size(), "the commit of job %s has a wrong number of outputs", job.jobId);
+        for (CommittedOutput output : commit.getOutputsList()) {
+            int endIndex = 0;
+            for (SimulatedStage sink : Objects.requireNonNull(sinksByOutputName.remove(output.getOutputName()))) {
+                int firstIndex = endIndex;
+                endIndex += sink.partitions.length;
+                require(endIndex <= output.getObjectIdsCount(), "the commit lacks parts of %s", sink);
+                checkObjects(sink, output.getObjectIdsList().subList(firstIndex, endIndex));
+                require(output.getDigestsList().subList(firstIndex, endIndex).equals(getCompletion(sink).getDigestsList())
+                        && output.getLengthsList().subList(firstIndex, endIndex).equals(Arrays.stream(sink.partitions).map(partition -> partition.storedBytes).toList()),
+                        "the commit of %s has wrong digests or lengths", sink);
+            }
+            require(endIndex == output.getObjectIdsCount(), "the commit has further parts of %s", output.getOutputName());
         }
     }
 

@@ -141,7 +141,7 @@ final class SimulatedCluster {
     }
 
     SimulatedStage getStage(StageKey key) {
-        return getJob(key.getJobId()).stages.get(key.getStageIndex());
+        return getJob(key.getJobId()).getStage(key.getStageIndex());
     }
 
     SimulatedPiece createPiece(
@@ -175,8 +175,7 @@ final class SimulatedCluster {
 
     SimulatedPartition getTask(PartitionKey key) {
         return getJob(key.getJobId())
-                .stages
-                .get(key.getStageIndex())
+                .getStage(key.getStageIndex())
                 .partitions[key.getPartitionIndex()];
     }
 

@@ -1,4 +1,7 @@
 package io.spotline.testbed.simulation;
+import io.spotline.plan.BranchPlans;
+import java.util.Objects;
+import java.util.Collections;
 
 import io.spotline.plan.StageLayouts;
 import io.spotline.plan.StageLayouts.InputShape;
@@ -20,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** The true state of a job. */
 final class SimulatedJob {
     final long jobId;
+    
+    /** In the order of the profile, which is topological. */
     final List<SimulatedStage> stages = new ArrayList<>();
+
+    private final List<@Nullable SimulatedStage> stagesByIndex = new ArrayList<>();
     final JobSubmitted submission;
 
     boolean isCommitDecided;
@@ -72,9 +79,20 @@ final class SimulatedJob {
                                                 sampling.sampleTaskCount(trueLayout.getTaskCount()))
                                         .build()));
             }
-            builder.getGraphBuilder().setFingerprint(idText).addStages(stages.getLast().plan);
+            }
+        ScatterPlan scatter = new ScatterPlan(stages.stream().map(stage -> stage.plan).toList());
+        builder.setGraph(scatter.getGraph().toBuilder().setFingerprint(idText));
+        stagesByIndex.addAll(Collections.nCopies(new BranchPlans(builder.getGraph()).getStageCount(), null));
+        for (SimulatedStage stage : stages) {
+            stage.stageIndex = scatter.convertIndex(stage.profileIndex);
+            stagesByIndex.set(stage.stageIndex, stage);
         }
         submission = builder.build();
+    }
+
+    /** {@code stageIndex} is the scheduler's. */
+    SimulatedStage getStage(int stageIndex) {
+        return Objects.requireNonNull(stagesByIndex.get(stageIndex));
     }
 
     boolean hasEnded() {
@@ -85,22 +103,22 @@ final class SimulatedJob {
     void applyRecord(MetadataRecord record, Meter meter) {
         switch (record.getRecordCase()) {
             case STAGE_COMPLETED ->
-                    stages.get(record.getStageCompleted().getStageIndex())
+                    getStage(record.getStageCompleted().getStageIndex())
                             .applyCompletion(record.getStageCompleted());
             case CHECKPOINT_SAVED -> {
                 CheckpointSaved saved = record.getCheckpointSaved();
-                SimulatedStage stage = stages.get(saved.getStageIndex());
+                SimulatedStage stage = getStage(saved.getStageIndex());
                 stage.checkpointObjectIds =
                         saved.getObjectIdsList().stream().mapToLong(Long::longValue).toArray();
                 meter.recordSavedCheckpoint(stage);
             }
             case CHECKPOINT_REPAIRED -> {
                 CheckpointRepaired repair = record.getCheckpointRepaired();
-                stages.get(repair.getStageIndex()).checkpointObjectIds[repair.getPartitionIndex()] =
+                getStage(repair.getStageIndex()).checkpointObjectIds[repair.getPartitionIndex()] =
                         repair.getObjectId();
             }
             case CHECKPOINT_RELEASED -> {
-                SimulatedStage stage = stages.get(record.getCheckpointReleased().getStageIndex());
+                SimulatedStage stage = getStage(record.getCheckpointReleased().getStageIndex());
                 stage.isCheckpointReleased = true;
                 stage.objects.clear();
                 stage.storeCopies.clear();

@@ -316,7 +316,7 @@ final class SimulatedLeader {
         deliverEvent(new SchedulerEvent.RecordCommitted(record));
         if (record.hasCheckpointSaved()) {
             int stageIndex = record.getCheckpointSaved().getStageIndex();
-            cluster.getJob(record.getJobId()).stages.get(stageIndex).isCheckpointDelivered = true;
+            cluster.getJob(record.getJobId()).getStage(stageIndex).isCheckpointDelivered = true;
         } else if (record.hasCommitDecided()) {
             scheduleAfterStoreWrite(
                     PUBLICATION_REQUEST_COUNT * cluster.store.profile.latencySeconds(),

@@ -1,4 +1,5 @@
 package io.spotline.testbed.simulation;
+import io.spotline.protocol.message.TaskSpec;
 
 import io.spotline.plan.Positions;
 import io.spotline.plan.StageLayouts;
@@ -26,7 +27,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedStage {
     final SimulatedJob job;
-    final int stageIndex;
+    final int profileIndex;
+
+    /** The scheduler's index, which differs from {@link #profileIndex} in a job with branches. */
+    int stageIndex;
+
     final StageProfile profile;
     final Stage plan;
 
@@ -80,9 +85,9 @@ final class SimulatedStage {
 
     boolean isCheckpointReleased;
 
-    SimulatedStage(SimulatedJob job, int stageIndex, StageProfile profile, Stage plan) {
+    SimulatedStage(SimulatedJob job, int profileIndex, StageProfile profile, Stage plan) {
         this.job = job;
-        this.stageIndex = stageIndex;
+        this.profileIndex = profileIndex;
         this.profile = profile;
         this.plan = plan;
         List<InputShape> inputs =
@@ -107,7 +112,7 @@ final class SimulatedStage {
                                 .sum()
                         / Arrays.stream(inputBytes).sum();
         // The seed is constant, so that a run and its baseline have the same tasks.
-        SplittableRandom random = new SplittableRandom(stageIndex);
+        SplittableRandom random = new SplittableRandom(profileIndex);
         double[] timeFractions = drawFractions(random, inputBytes, profile.slowestTaskFactor());
         double[] sizeFractions = drawFractions(random, inputBytes, 0);
         for (int index = 0; index < partitions.length; index++) {
@@ -195,6 +200,11 @@ final class SimulatedStage {
 
     SimulatedStage getInputStage(int inputIndex) {
         return job.stages.get(profile.inputs().get(inputIndex).getStageIndex());
+    }
+
+    /** The task of a stage that gathers branches has only the inputs that it reads. */
+    SimulatedStage getInputStage(TaskSpec task, int inputIndex) {
+        return task.getStageInputsCount() == 0 ? getInputStage(inputIndex) : job.getStage(task.getStageInputs(inputIndex).getStageIndex());
     }
 
     boolean hasSavedCheckpoint() {

@@ -102,13 +102,13 @@ public record StageProfile(
                         .setName(name)
                         .addOperatorNames(name)
                         .addAllInputs(inputs)
-                        .setOutputKind(outputKind)
+                        .setIsInBranch(name.contains(ScatterPlan.NAME_SEPARATOR)).setOutputKind(outputKind)
                         .setDivision(division.kind());
         if (division.isDivisible() && outputKind == OutputKind.OUTPUT_KIND_SHUFFLED) {
             stage.setRunBoundaries(division.runBoundaries());
         }
         if (isSink()) {
-            stage.setOutputName(name).setFileSuffix(".tsv");
+            stage.setOutputName(ScatterPlan.getTemplateName(name)).setFileSuffix(".tsv");
         }
         if (isSource()) {
             Source.Builder source = stage.getSourceBuilder();

@@ -45,7 +45,7 @@ final class StripedFetch {
         this.attempt = attempt;
         this.stripes = stripes;
         this.onCompletion = onCompletion;
-        stage = attempt.partition.stage.getInputStage(inputIndex);
+        stage = attempt.partition.stage.getInputStage(attempt.spec, inputIndex);
         table = worker.inputs.getTable(stage);
         startSeconds = cluster.clock.getNowSeconds();
         InputRange range = attempt.spec.getInputs(inputIndex);
