@@ -1,14 +1,14 @@
 package io.spotline.cli.simulate;
-import io.spotline.cli.error.ExitCode;
-import io.spotline.cli.error.CommandException;
-import io.spotline.testbed.simulation.BranchProfiles;
 
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.Converters.ByteSize;
 import io.spotline.cli.option.Converters.PositiveCount;
 import io.spotline.cli.option.Converters.PositiveNumber;
 import io.spotline.cli.option.ExperimentFiles;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.scheduler.AutoscalingConfig;
+import io.spotline.testbed.simulation.BranchProfiles;
 import io.spotline.testbed.simulation.ControlProfile;
 import io.spotline.testbed.simulation.FleetProfile;
 import io.spotline.testbed.simulation.History;
@@ -44,8 +44,12 @@ final class ScenarioOptions {
                     "Simulates the completed job of this JSON report. Default: the full-size job.")
     private @Nullable Path jobReportPath;
 
-    @Option(names = "--branches", paramLabel = "N", converter = PositiveCount.class,
-            description = "Simulates the full-size night as N samples, each a branch, instead of a chain of shuffles.")
+    @Option(
+            names = "--branches",
+            paramLabel = "N",
+            converter = PositiveCount.class,
+            description =
+                    "Simulates the full-size night as N samples, each a branch, instead of a chain of shuffles.")
     private @Nullable Integer branchCount;
 
     @Option(
@@ -242,11 +246,16 @@ final class ScenarioOptions {
     Scenario createBaseline(boolean isShared) throws IOException {
         NetworkProfile network = networkOptions.createProfile();
         if (branchCount != null && jobReportPath != null) {
-            throw new CommandException(ExitCode.USAGE, "--branches and --job-report exclude each other");
+            throw new CommandException(
+                    ExitCode.USAGE, "--branches and --job-report exclude each other");
         }
-        JobProfile job = branchCount != null ? BranchProfiles.createFullSize(branchCount, isShared) : jobReportPath == null
-                        ? JobProfile.createFullSize(isShared)
-                        : JobProfile.fromReport(ExperimentFiles.readReport(jobReportPath), network);
+        JobProfile job =
+                branchCount != null
+                        ? BranchProfiles.createFullSize(branchCount, isShared)
+                        : jobReportPath == null
+                                ? JobProfile.createFullSize(isShared)
+                                : JobProfile.fromReport(
+                                        ExperimentFiles.readReport(jobReportPath), network);
         job = job.scaleData(dataScale);
         if (idealTime != null) {
             job = job.scaleWorkTo(toSeconds(idealTime) * workerCount * slotCount);

@@ -320,10 +320,13 @@ public final class InputEdges {
 
     /** Returns whether a partition that {@code task} waits for is not available. */
     public boolean blocksTask(Task task) {
-        for (Partition partition : findNarrowPartitions(task)) {
-            if (!partition.isAvailable()) {
+        List<Partition> partitions = findNarrowPartitions(task);
+        for (int checkedCount = 0; checkedCount < partitions.size(); checkedCount++) {
+            task.blockingInputOffset %= partitions.size();
+            if (!partitions.get(task.blockingInputOffset).isAvailable()) {
                 return true;
             }
+            task.blockingInputOffset++;
         }
         return blocksAllTasks();
     }

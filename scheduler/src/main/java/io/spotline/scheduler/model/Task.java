@@ -30,6 +30,9 @@ public final class Task {
     /** Whether this task counts as a demand on the partitions that it reads. */
     boolean demandsInputs;
 
+    /** Where {@link InputEdges#blocksTask} resumes, since a task can gather 100,000 partitions. */
+    int blockingInputOffset;
+
     public @Nullable TaskFailures failures;
 
     /** Null unless attempts cover only parts of the task, or pieces of it exist. */

@@ -22,6 +22,7 @@ import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -400,8 +401,10 @@ public final class CheckpointTransfers implements JobListener {
     private void startRestores(JobRun job) {
         int maxRestoreCount =
                 Math.min(MAX_RESTORE_COUNT, RESTORES_PER_WORKER * fleet.getWorkersByLoad().size());
-        for (StageRun stage : List.copyOf(job.restorableStages)) {
-            if (restoresById.size() >= maxRestoreCount || stage.isYieldingDisks()) {
+        for (Iterator<StageRun> stages = job.restorableStages.iterator();
+                stages.hasNext() && restoresById.size() < maxRestoreCount; ) {
+            StageRun stage = stages.next();
+            if (stage.isYieldingDisks()) {
                 continue;
             }
             List<WorkerState> workers =
@@ -421,7 +424,7 @@ public final class CheckpointTransfers implements JobListener {
                         restoresById);
             }
             if (stage.lineage.restorableIndexes.isEmpty()) {
-                job.restorableStages.remove(stage);
+                stages.remove();
             }
         }
     }

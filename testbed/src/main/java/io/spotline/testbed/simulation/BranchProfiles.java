@@ -36,7 +36,10 @@ public final class BranchProfiles {
         List<StageInput> calls = new ArrayList<>();
         for (int index = 0; index < sampleCount; index++) {
             double share = SAMPLE_WEIGHTS.get(index % SAMPLE_WEIGHTS.size()) / weightSum;
-            job.addSample("S" + (index + 1) + ScatterPlan.NAME_SEPARATOR, share, isInputCompressed ? COMPRESSED_BYTES : UNCOMPRESSED_INPUT_BYTES);
+            job.addSample(
+                    "S" + (index + 1) + ScatterPlan.NAME_SEPARATOR,
+                    share,
+                    isInputCompressed ? COMPRESSED_BYTES : UNCOMPRESSED_INPUT_BYTES);
             calls.add(JobProfile.createInput(job.stages.size() - 1, InputKind.INPUT_KIND_NARROW));
         }
         job.addStage("gather", calls, OutputKind.OUTPUT_KIND_SHUFFLED, 300e9, 0.002);
@@ -46,23 +49,74 @@ public final class BranchProfiles {
 
     private void addSample(String prefix, double share, double inputBytes) {
         double byteCount = share * COMPRESSED_BYTES;
-        stages.add(new StageProfile(prefix + "read", List.of(), OutputKind.OUTPUT_KIND_SHUFFLED,
-                PartitionCounts.chooseTaskCount((long) (share * UNCOMPRESSED_INPUT_BYTES), true), share * inputBytes, byteCount, byteCount,
-                computeSeconds(0.05 * share), SPREAD, 0, createDivision(DivisionKind.DIVISION_KIND_BY_ORDINAL)));
-        addStage(prefix + "align", readShuffle(1), OutputKind.OUTPUT_KIND_SHUFFLED, byteCount, 0.65 * share);
-        addStage(prefix + "markdup", readShuffle(1), OutputKind.OUTPUT_KIND_SHUFFLED, byteCount, 0.1 * share);
-        addStage(prefix + "bams", readShuffle(1), OutputKind.OUTPUT_KIND_SINK, share * 5e12, 0.05 * share);
-        addStage(prefix + "call", readShuffle(2), OutputKind.OUTPUT_KIND_PARTITIONED, share * 300e9, 0.13 * share);
+        stages.add(
+                new StageProfile(
+                        prefix + "read",
+                        List.of(),
+                        OutputKind.OUTPUT_KIND_SHUFFLED,
+                        PartitionCounts.chooseTaskCount(
+                                (long) (share * UNCOMPRESSED_INPUT_BYTES), true),
+                        share * inputBytes,
+                        byteCount,
+                        byteCount,
+                        computeSeconds(0.05 * share),
+                        SPREAD,
+                        0,
+                        createDivision(DivisionKind.DIVISION_KIND_BY_ORDINAL)));
+        addStage(
+                prefix + "align",
+                readShuffle(1),
+                OutputKind.OUTPUT_KIND_SHUFFLED,
+                byteCount,
+                0.65 * share);
+        addStage(
+                prefix + "markdup",
+                readShuffle(1),
+                OutputKind.OUTPUT_KIND_SHUFFLED,
+                byteCount,
+                0.1 * share);
+        addStage(
+                prefix + "bams",
+                readShuffle(1),
+                OutputKind.OUTPUT_KIND_SINK,
+                share * 5e12,
+                0.05 * share);
+        addStage(
+                prefix + "call",
+                readShuffle(2),
+                OutputKind.OUTPUT_KIND_PARTITIONED,
+                share * 300e9,
+                0.13 * share);
     }
 
     /** Reads the stage that is {@code distance} before the next one. */
     private List<StageInput> readShuffle(int distance) {
-        return List.of(JobProfile.createInput(stages.size() - distance, InputKind.INPUT_KIND_SHUFFLE));
+        return List.of(
+                JobProfile.createInput(stages.size() - distance, InputKind.INPUT_KIND_SHUFFLE));
     }
 
-    private void addStage(String name, List<StageInput> inputs, OutputKind kind, double byteCount, double workShare) {
-        stages.add(new StageProfile(name, inputs, kind, 0, 0, byteCount, byteCount, computeSeconds(workShare), SPREAD, 0,
-                createDivision(inputs.getFirst().getKind() == InputKind.INPUT_KIND_SHUFFLE ? DivisionKind.DIVISION_KIND_BY_KEY : DivisionKind.DIVISION_KIND_BY_ORDINAL)));
+    private void addStage(
+            String name,
+            List<StageInput> inputs,
+            OutputKind kind,
+            double byteCount,
+            double workShare) {
+        stages.add(
+                new StageProfile(
+                        name,
+                        inputs,
+                        kind,
+                        0,
+                        0,
+                        byteCount,
+                        byteCount,
+                        computeSeconds(workShare),
+                        SPREAD,
+                        0,
+                        createDivision(
+                                inputs.getFirst().getKind() == InputKind.INPUT_KIND_SHUFFLE
+                                        ? DivisionKind.DIVISION_KIND_BY_KEY
+                                        : DivisionKind.DIVISION_KIND_BY_ORDINAL)));
     }
 
     private static DivisionProfile createDivision(DivisionKind kind) {
@@ -70,6 +124,9 @@ public final class BranchProfiles {
     }
 
     private static double computeSeconds(double workShare) {
-        return workShare * IDEAL_SECONDS * FleetProfile.FULL_SIZE.workerCount() * FleetProfile.FULL_SIZE.slotCount();
+        return workShare
+                * IDEAL_SECONDS
+                * FleetProfile.FULL_SIZE.workerCount()
+                * FleetProfile.FULL_SIZE.slotCount();
     }
 }

@@ -148,7 +148,8 @@ final class InputFetcher {
                     || attempt.stripedInputs.get(attempt.inputIndex)) {
                 continue;
             }
-            SimulatedStage inputStage = attempt.partition.stage.getInputStage(attempt.spec, attempt.inputIndex);
+            SimulatedStage inputStage =
+                    attempt.partition.stage.getInputStage(attempt.spec, attempt.inputIndex);
             InputRange range = attempt.spec.getInputs(attempt.inputIndex);
             LocationTable table = worker.inputs.getTable(inputStage);
             if (cluster.hasPrivateTables) {

@@ -1,6 +1,4 @@
 package io.spotline.testbed.simulation;
-import java.util.Objects;
-import java.util.stream.Collectors;
 
 import io.spotline.plan.Positions;
 import io.spotline.protocol.JobStates;
@@ -25,9 +23,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Checks the scheduler's messages and records against the promises, using the true state. */
 final class InvariantChecker {
@@ -130,8 +130,7 @@ final class InvariantChecker {
                 }
             }
             case CHECKPOINT_RELEASED -> {
-                SimulatedStage stage =
-                        job.getStage(record.getCheckpointReleased().getStageIndex());
+                SimulatedStage stage = job.getStage(record.getCheckpointReleased().getStageIndex());
                 require(
                         !stage.hasSavedCheckpoint()
                                 || !hasUncoveredConsumer(
@@ -210,7 +209,10 @@ final class InvariantChecker {
         SimulatedStage stage = partition.stage;
         require(
                 spec.getLayout().getTaskCount() == stage.partitions.length
-                        && spec.getInputsCount() == (spec.getStageInputsCount() > 0 ? spec.getStageInputsCount() : stage.profile.inputs().size()),
+                        && spec.getInputsCount()
+                                == (spec.getStageInputsCount() > 0
+                                        ? spec.getStageInputsCount()
+                                        : stage.profile.inputs().size()),
                 "the task for %s has a wrong layout or input count",
                 partition);
         for (int inputIndex = 0; inputIndex < spec.getInputsCount(); inputIndex++) {
@@ -325,20 +327,41 @@ final class InvariantChecker {
 
     private static void checkCommit(SimulatedJob job, CommitDecided commit) {
         Map<String, List<SimulatedStage>> sinksByOutputName =
-                job.stages.stream().filter(stage -> stage.profile.isSink()).collect(Collectors.groupingBy(sink -> sink.plan.getOutputName()));
-        require(commit.getOutputsCount() == sinksByOutputName.size(), "the commit of job %s has a wrong number of outputs", job.jobId);
+                job.stages.stream()
+                        .filter(stage -> stage.profile.isSink())
+                        .collect(Collectors.groupingBy(sink -> sink.plan.getOutputName()));
+        require(
+                commit.getOutputsCount() == sinksByOutputName.size(),
+                "the commit of job %s has a wrong number of outputs",
+                job.jobId);
         for (CommittedOutput output : commit.getOutputsList()) {
             int endIndex = 0;
-            for (SimulatedStage sink : Objects.requireNonNull(sinksByOutputName.remove(output.getOutputName()))) {
+            for (SimulatedStage sink :
+                    Objects.requireNonNull(sinksByOutputName.remove(output.getOutputName()))) {
                 int firstIndex = endIndex;
                 endIndex += sink.partitions.length;
-                require(endIndex <= output.getObjectIdsCount(), "the commit lacks parts of %s", sink);
+                require(
+                        endIndex <= output.getObjectIdsCount(),
+                        "the commit lacks parts of %s",
+                        sink);
                 checkObjects(sink, output.getObjectIdsList().subList(firstIndex, endIndex));
-                require(output.getDigestsList().subList(firstIndex, endIndex).equals(getCompletion(sink).getDigestsList())
-                        && output.getLengthsList().subList(firstIndex, endIndex).equals(Arrays.stream(sink.partitions).map(partition -> partition.storedBytes).toList()),
-                        "the commit of %s has wrong digests or lengths", sink);
+                require(
+                        output.getDigestsList()
+                                        .subList(firstIndex, endIndex)
+                                        .equals(getCompletion(sink).getDigestsList())
+                                && output.getLengthsList()
+                                        .subList(firstIndex, endIndex)
+                                        .equals(
+                                                Arrays.stream(sink.partitions)
+                                                        .map(partition -> partition.storedBytes)
+                                                        .toList()),
+                        "the commit of %s has wrong digests or lengths",
+                        sink);
             }
-            require(endIndex == output.getObjectIdsCount(), "the commit has further parts of %s", output.getOutputName());
+            require(
+                    endIndex == output.getObjectIdsCount(),
+                    "the commit has further parts of %s",
+                    output.getOutputName());
         }
     }
 

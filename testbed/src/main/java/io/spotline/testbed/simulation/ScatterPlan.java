@@ -38,11 +38,14 @@ final class ScatterPlan {
         }
         graph.addAllBranchShapes(indexesByShape.keySet());
         if (branchStageCount > 0) {
-            graph.addScattersBuilder().setBranchCount(graph.getBranchesCount()).setTemplateCount(indexesByTemplate.size());
+            graph.addScattersBuilder()
+                    .setBranchCount(graph.getBranchesCount())
+                    .setTemplateCount(indexesByTemplate.size());
         }
         for (int index = branchStageCount; index < stages.size(); index++) {
             Stage.Builder stage = stages.get(index).toBuilder();
-            stage.getInputsBuilderList().forEach(input -> input.setStageIndex(convertIndex(input.getStageIndex())));
+            stage.getInputsBuilderList()
+                    .forEach(input -> input.setStageIndex(convertIndex(input.getStageIndex())));
             if (index > 0 && index == branchStageCount) {
                 stage.clearInputs().getGatherBuilder();
             }
@@ -51,7 +54,9 @@ final class ScatterPlan {
     }
 
     private String getBranchName(int index) {
-        return index < branchStageCount ? stages.get(index).getName().split(NAME_SEPARATOR, 2)[0] : "";
+        return index < branchStageCount
+                ? stages.get(index).getName().split(NAME_SEPARATOR, 2)[0]
+                : "";
     }
 
     /** Returns a stage's name without that of its branch. */
@@ -61,16 +66,29 @@ final class ScatterPlan {
 
     private void addBranch(int firstIndex, int endIndex) {
         Branch.Builder branch = graph.addBranchesBuilder().setName(getBranchName(firstIndex));
-        BranchShape.Builder shape = BranchShape.newBuilder().addGatheredStageIndexes(endIndex - 1 - firstIndex);
+        BranchShape.Builder shape =
+                BranchShape.newBuilder().addGatheredStageIndexes(endIndex - 1 - firstIndex);
         for (Stage stage : stages.subList(firstIndex, endIndex)) {
             String name = getTemplateName(stage.getName());
-            Stage template = stage.toBuilder().setName(name).clearOperatorNames().addOperatorNames(name).clearInputs().clearSource().clearIsInBranch().setIsTemplate(true).build();
+            Stage template =
+                    stage.toBuilder()
+                            .setName(name)
+                            .clearOperatorNames()
+                            .addOperatorNames(name)
+                            .clearInputs()
+                            .clearSource()
+                            .clearIsInBranch()
+                            .setIsTemplate(true)
+                            .build();
             ShapeStage.Builder shapeStage = ShapeStage.newBuilder();
             List<StageInput> templateInputs = new ArrayList<>();
             for (StageInput input : stage.getInputsList()) {
                 int index = input.getStageIndex() - firstIndex;
                 shapeStage.addInputs(input.toBuilder().setStageIndex(index));
-                templateInputs.add(input.toBuilder().setStageIndex(shape.getStages(index).getTemplateIndex()).build());
+                templateInputs.add(
+                        input.toBuilder()
+                                .setStageIndex(shape.getStages(index).getTemplateIndex())
+                                .build());
             }
             if (indexesByTemplate.putIfAbsent(template, indexesByTemplate.size()) == null) {
                 graph.addStages(template.toBuilder().addAllInputs(templateInputs));
@@ -79,14 +97,20 @@ final class ScatterPlan {
                 shapeStage.setSourceIndex(branch.getSourcesCount());
                 branch.addSources(stage.getSource());
             }
-            shape.addStages(shapeStage.setTemplateIndex(Objects.requireNonNull(indexesByTemplate.get(template))));
+            shape.addStages(
+                    shapeStage.setTemplateIndex(
+                            Objects.requireNonNull(indexesByTemplate.get(template))));
         }
-        branch.setShapeIndex(indexesByShape.computeIfAbsent(shape.build(), _ -> indexesByShape.size()));
+        branch.setShapeIndex(
+                indexesByShape.computeIfAbsent(shape.build(), _ -> indexesByShape.size()));
     }
 
     /** Returns the index under which the scheduler knows the profile's stage {@code index}. */
     int convertIndex(int index) {
-        return indexesByTemplate.size() + (index < branchStageCount ? stages.size() - branchStageCount + index : index - branchStageCount);
+        return indexesByTemplate.size()
+                + (index < branchStageCount
+                        ? stages.size() - branchStageCount + index
+                        : index - branchStageCount);
     }
 
     StageGraph getGraph() {

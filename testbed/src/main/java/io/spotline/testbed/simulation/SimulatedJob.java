@@ -1,8 +1,6 @@
 package io.spotline.testbed.simulation;
-import io.spotline.plan.BranchPlans;
-import java.util.Objects;
-import java.util.Collections;
 
+import io.spotline.plan.BranchPlans;
 import io.spotline.plan.StageLayouts;
 import io.spotline.plan.StageLayouts.InputShape;
 import io.spotline.protocol.Identifiers;
@@ -16,14 +14,16 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageLayout;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The true state of a job. */
 final class SimulatedJob {
     final long jobId;
-    
+
     /** In the order of the profile, which is topological. */
     final List<SimulatedStage> stages = new ArrayList<>();
 
@@ -79,10 +79,11 @@ final class SimulatedJob {
                                                 sampling.sampleTaskCount(trueLayout.getTaskCount()))
                                         .build()));
             }
-            }
+        }
         ScatterPlan scatter = new ScatterPlan(stages.stream().map(stage -> stage.plan).toList());
         builder.setGraph(scatter.getGraph().toBuilder().setFingerprint(idText));
-        stagesByIndex.addAll(Collections.nCopies(new BranchPlans(builder.getGraph()).getStageCount(), null));
+        stagesByIndex.addAll(
+                Collections.nCopies(new BranchPlans(builder.getGraph()).getStageCount(), null));
         for (SimulatedStage stage : stages) {
             stage.stageIndex = scatter.convertIndex(stage.profileIndex);
             stagesByIndex.set(stage.stageIndex, stage);

@@ -1,5 +1,4 @@
 package io.spotline.testbed.simulation;
-import io.spotline.protocol.message.TaskSpec;
 
 import io.spotline.plan.Positions;
 import io.spotline.plan.StageLayouts;
@@ -9,6 +8,7 @@ import io.spotline.protocol.message.ShardInventory;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageLayout;
+import io.spotline.protocol.message.TaskSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
@@ -204,7 +204,9 @@ final class SimulatedStage {
 
     /** The task of a stage that gathers branches has only the inputs that it reads. */
     SimulatedStage getInputStage(TaskSpec task, int inputIndex) {
-        return task.getStageInputsCount() == 0 ? getInputStage(inputIndex) : job.getStage(task.getStageInputs(inputIndex).getStageIndex());
+        return task.getStageInputsCount() == 0
+                ? getInputStage(inputIndex)
+                : job.getStage(task.getStageInputs(inputIndex).getStageIndex());
     }
 
     boolean hasSavedCheckpoint() {

@@ -102,7 +102,8 @@ public record StageProfile(
                         .setName(name)
                         .addOperatorNames(name)
                         .addAllInputs(inputs)
-                        .setIsInBranch(name.contains(ScatterPlan.NAME_SEPARATOR)).setOutputKind(outputKind)
+                        .setIsInBranch(name.contains(ScatterPlan.NAME_SEPARATOR))
+                        .setOutputKind(outputKind)
                         .setDivision(division.kind());
         if (division.isDivisible() && outputKind == OutputKind.OUTPUT_KIND_SHUFFLED) {
             stage.setRunBoundaries(division.runBoundaries());

@@ -16,10 +16,23 @@ class BranchSimulationTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void keepsTheInvariantsInANightOfBranchesUnderCrash(long seed) {
-        JobProfile job = BranchProfiles.createFullSize(SAMPLE_COUNT, false).scaleData(1e-5).scaleWorkTo(8000.0 * WORKER_COUNT);
-        Scenario scenario = Scenario.createBaseline(job, new FleetProfile(WORKER_COUNT, 1, 100e9, NetworkProfile.DATACENTER, 1.5, 3),
-                        StoreProfile.SPLIT, ControlProfile.FULL_SIZE, Scenario.FULL_SIZE_TIME_LIMIT_SECONDS)
-                .withTrial(PolicyKind.ADAPTIVE, TraceGenerator.generateTrace(TraceProfile.CRASH, seed, 0), RevocationStatistics.getDefaultInstance(), seed);
+        JobProfile job =
+                BranchProfiles.createFullSize(SAMPLE_COUNT, false)
+                        .scaleData(1e-5)
+                        .scaleWorkTo(8000.0 * WORKER_COUNT);
+        Scenario scenario =
+                Scenario.createBaseline(
+                                job,
+                                new FleetProfile(
+                                        WORKER_COUNT, 1, 100e9, NetworkProfile.DATACENTER, 1.5, 3),
+                                StoreProfile.SPLIT,
+                                ControlProfile.FULL_SIZE,
+                                Scenario.FULL_SIZE_TIME_LIMIT_SECONDS)
+                        .withTrial(
+                                PolicyKind.ADAPTIVE,
+                                TraceGenerator.generateTrace(TraceProfile.CRASH, seed, 0),
+                                RevocationStatistics.getDefaultInstance(),
+                                seed);
 
         SimulationResult result = new Simulation(scenario).runJob();
 
