@@ -16,7 +16,7 @@ from typing import Any
 
 from harness import REPOSITORY, SPOTLINE, parse_positive_count
 
-HOST = "10.77.0.1"
+HOST = "10.202.0.1"
 COORDINATOR = f"{HOST}:7000"
 STORE_PORT = 7100
 START_TIMEOUT_SECONDS = 300
@@ -96,7 +96,7 @@ class Cluster:
 
     def start_worker(self) -> None:
         index = self.process_count
-        address = f"10.77.{1 + index // 200}.{1 + index % 200}"
+        address = f"10.202.{1 + index // 200}.{1 + index % 200}"
         cap = f"root tbf rate {self.options.link_mbit}mbit burst 256k latency 100ms"
         setup = (
             f"read line && ip link set lo up && ip address add {address} peer {HOST} dev eth0"

@@ -21,8 +21,8 @@ import io.spotline.examples.nightly.SiteDiscovery.CycleCount;
 import io.spotline.examples.nightly.SiteDiscovery.Mismatch;
 
 /**
- * The 45 stages of docs/internals/nightly-pipeline.md. The argument {@code input} is the directory
- * or URI that {@link GenerateReads} wrote or, with {@code layout=parts}, the output of {@link
+ * The 45 stages of examples/nightly-pipeline.md. The argument {@code input} is the directory or URI
+ * that {@link GenerateReads} wrote or, with {@code layout=parts}, the output of {@link
  * GenerateReadsJob}. The outputs are {@code fragments}, {@code coverage}, {@code variants} and
  * {@code metrics}. The optional {@code broadcast_limit_bytes} replaces the default broadcast limit,
  * and {@code rounds} or {@code wait_us} adds a {@link Weight}.
