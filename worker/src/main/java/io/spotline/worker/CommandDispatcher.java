@@ -3,6 +3,7 @@ package io.spotline.worker;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.environment.EnvironmentTools;
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.BroadcastRelays;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.DependencyCheck;
 import io.spotline.protocol.message.JobStart;
@@ -164,6 +165,7 @@ public final class CommandDispatcher {
                                 .map(PartitionId::fromKey)
                                 .toList());
         message.getDeletedShardsList().forEach(context.shards()::deleteStage);
+        message.getBroadcastRelaysList().forEach(this::applyBroadcastRelays);
         message.getTasksList().forEach(this::startTask);
         message.getShardOrdersList().forEach(this::applyShardOrder);
         message.getTransfersList().forEach(this::startTransfer);
@@ -305,6 +307,15 @@ public final class CommandDispatcher {
         // A peer that is alive again can serve the fetches of any table.
         for (WorkerJob job : jobsById.values()) {
             job.getTables().forEach(LocationTable::resumeFetches);
+        }
+    }
+
+    private void applyBroadcastRelays(BroadcastRelays relays) {
+        relays.getPeersList().forEach(peer -> context.peers().markPeerAlive(peer.getWorkerId()));
+        WorkerJob job = jobsById.get(relays.getStage().getJobId());
+        if (job != null) {
+            job.getTable(relays.getStage().getStageIndex())
+                    .setBroadcastRelays(relays.getPeersList());
         }
     }
 

@@ -10,9 +10,11 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.spotline.protocol.message.BroadcastRelays;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.TaskSpec;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -292,6 +295,56 @@ class ShuffleTest extends TestCluster {
             }
         }
         readBroadcast(holder.getPeer(), partition, LINES, 1, settings);
+    }
+
+    private static void leaseBroadcastTask(Node reader, TaskSpec task, Node... relays) {
+        BroadcastRelays.Builder group = BroadcastRelays.newBuilder().setStage(SOURCE_STAGE);
+        Stream.of(relays).map(Node::getPeer).forEach(group::addPeers);
+        reader.session()
+                .sendMessage(LeaderMessage.newBuilder().addBroadcastRelays(group).addTasks(task));
+    }
+
+    @Test
+    void readsBroadcastFromTheMembersOfItsGroup() throws Exception {
+        defineJob(Map.of("input", "unused", "broadcast", "true"));
+        Node holder = startNode();
+        List<PartitionInfo> partitions =
+                List.of(
+                        runSourceTask(holder, 0, LINES.subList(0, 10)),
+                        runSourceTask(holder, 1, LINES.subList(10, LINES.size())));
+        UnaryOperator<WorkerConfig.Builder> settings =
+                config -> config.setFetchBudgetBytes(100_000_000);
+        Node[] members = {startNode(settings), startNode(settings)};
+        for (Node member : members) {
+            sendTable(member, partitions, holder.getPeer());
+            leaseBroadcastTask(member, createSinkTask(2, 0, 1), members);
+        }
+        for (Node member : members) {
+            assertSameLines(awaitSinkLines(member), LINES);
+        }
+
+        // The table names no holder. One relay has its row in memory, and the other on disk.
+        Node laterReader = startNode(settings);
+        sendTable(laterReader, partitions);
+        leaseBroadcastTask(laterReader, createSinkTask(2, 0, 1), members[1], holder);
+        assertSameLines(awaitSinkLines(laterReader), LINES);
+    }
+
+    @ParameterizedTest(name = "isMemberDead={0}")
+    @ValueSource(booleans = {true, false})
+    void readsBroadcastFromHolderWhenAMemberNeverFetchesIt(boolean isMemberDead) throws Exception {
+        defineJob(Map.of("input", "unused", "broadcast", "true"));
+        Node holder = startNode();
+        Node member = startNode();
+        Node reader = startNode();
+        sendTable(reader, List.of(runSourceTask(holder, 0, LINES)), holder.getPeer());
+        if (isMemberDead) {
+            member.worker().close();
+        }
+
+        leaseBroadcastTask(reader, createSinkTask(1, 0, 1), member);
+
+        assertSameLines(awaitSinkLines(reader), LINES);
     }
 
     @Test

@@ -87,6 +87,7 @@ final class SchedulingPass {
         components.speculator.launchDuplicates(
                 runningJobs, components.planner.getUnannouncedRate());
         components.hangBreaker.cancelHangingAttempt(runningJobs);
+        components.locations.publishBroadcastRelays(components.fleet.getWorkerCount());
     }
 
     /** Starts uploads, restores and copies. */

@@ -68,6 +68,8 @@ public final class LocationPublisher implements JobListener {
     /** The subscriptions that have changed or copied partitions. */
     private final Map<StageRun, Subscription> pendingByStage = new LinkedHashMap<>();
 
+    private final Map<StageRun, BroadcastGroups> groupsByStage = new HashMap<>();
+    private final Set<BroadcastGroups> joinedGroups = new LinkedHashSet<>();
     private final Outbox outbox;
     private int releaseBudget;
 
@@ -77,6 +79,18 @@ public final class LocationPublisher implements JobListener {
 
     public void subscribeToInputs(WorkerState worker, Task task) {
         task.stage.inputEdges.listProducers(task).forEach(input -> subscribeToStage(worker, input));
+        for (StageRun input : task.stage.inputEdges.listBroadcastProducers()) {
+            BroadcastGroups groups = groupsByStage.computeIfAbsent(input, BroadcastGroups::new);
+            if (groups.addReader(worker)) {
+                joinedGroups.add(groups);
+            }
+        }
+    }
+
+    /** Call after the leases of a pass. */
+    public void publishBroadcastRelays(int workerCount) {
+        joinedGroups.forEach(groups -> groups.sendRelays(workerCount, outbox));
+        joinedGroups.clear();
     }
 
     /** {@code stage} must be completed. */
@@ -139,12 +153,14 @@ public final class LocationPublisher implements JobListener {
         subscriptionsByStage
                 .values()
                 .forEach(subscription -> subscription.subscribers.remove(worker));
+        groupsByStage.values().forEach(groups -> groups.removeWorker(worker));
     }
 
     @Override
     public void removeJob(JobRun job) {
         subscriptionsByStage.keySet().removeIf(stage -> stage.job == job);
         pendingByStage.keySet().removeIf(stage -> stage.job == job);
+        groupsByStage.keySet().removeIf(stage -> stage.job == job);
     }
 
     public void publishDeltas() {
@@ -230,6 +246,7 @@ public final class LocationPublisher implements JobListener {
                         .subscribers
                         .forEach(worker -> outbox.getMessage(worker).addReleasedInputs(key));
                 pendingByStage.remove(entry.getKey());
+                groupsByStage.remove(entry.getKey());
                 entries.remove();
             }
         }

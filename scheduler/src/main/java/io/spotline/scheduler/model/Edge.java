@@ -22,6 +22,8 @@ public final class Edge {
     /** Whether every attempt of a task reads all of its range: a table or a summary. */
     final boolean isSideInput;
 
+    final boolean isBroadcast;
+
     /** The index in the consumer's {@code plan.getInputsList()}, or {@link #GATHERED}. */
     final int inputIndex;
 
@@ -30,6 +32,7 @@ public final class Edge {
         this.consumer = consumer;
         this.inputIndex = inputIndex;
         isNarrow = kind == InputKind.INPUT_KIND_NARROW;
+        isBroadcast = kind == InputKind.INPUT_KIND_BROADCAST;
         isSideInput = !isNarrow && kind != InputKind.INPUT_KIND_SHUFFLE;
         // Until its ranges are known, the consumer demands every partition.
         producer.lineage.wideDemandCount++;

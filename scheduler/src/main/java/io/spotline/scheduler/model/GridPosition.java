@@ -10,7 +10,7 @@ import io.spotline.protocol.message.PositionRange;
  * @param columnFraction the start of its column, as a fraction of the key space
  */
 public record GridPosition(int relayRowIndex, int columnIndex, double columnFraction) {
-    static final GridPosition NONE = new GridPosition(0, 0, 0);
+    public static final GridPosition NONE = new GridPosition(0, 0, 0);
 
     /**
      * Returns the columns between this column's middle and that of {@code keys}: at most 0.5 within

@@ -242,6 +242,13 @@ public final class InputEdges {
         return wideEdges.stream().map(edge -> edge.producer).toList();
     }
 
+    public List<StageRun> listBroadcastProducers() {
+        return wideEdges.stream()
+                .filter(edge -> edge.isBroadcast)
+                .map(edge -> edge.producer)
+                .toList();
+    }
+
     /** Returns the stored bytes that all tasks together read over narrow edges. */
     public double estimateNarrowBytes() {
         return narrowEdges.stream()

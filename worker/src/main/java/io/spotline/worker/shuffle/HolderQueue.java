@@ -22,6 +22,10 @@ import org.slf4j.LoggerFactory;
 final class HolderQueue {
     private static final Logger LOG = LoggerFactory.getLogger(HolderQueue.class);
     private static final int MAX_RELAY_POLL_COUNT = 64;
+
+    /** These polls take 0.3 s, in which the leader's messages of one pass have arrived. */
+    private static final int MAX_ABSENT_POLL_COUNT = 7;
+
     private static final int MIN_SLICE_LIMIT = 64;
 
     private final FetchContext context;
@@ -116,8 +120,7 @@ final class HolderQueue {
                 long sliceBytes = response.getSliceBytes(index);
                 if (sliceBytes == ResponseEncoder.REDIRECTED && !slice.wasRedirected) {
                     redirections.add(new Redirection(slice, relays.next(), false));
-                } else if (sliceBytes == ResponseEncoder.PENDING
-                        && slice.relayPollCount < MAX_RELAY_POLL_COUNT) {
+                } else if (isPollDue(slice, sliceBytes)) {
                     redirections.add(new Redirection(slice, holder, true));
                 } else {
                     receiveSlice(slice, sliceBytes, payload);
@@ -127,6 +130,15 @@ final class HolderQueue {
             progress.failFetch(e);
         }
         return redirections;
+    }
+
+    private boolean isPollDue(InputSlice slice, long sliceBytes) {
+        return sliceBytes == ResponseEncoder.PENDING
+                ? slice.relayPollCount < MAX_RELAY_POLL_COUNT
+                : sliceBytes == ResponseEncoder.ABSENT
+                        && isRelay
+                        && slice.mayPrecedeOffer
+                        && slice.relayPollCount < MAX_ABSENT_POLL_COUNT;
     }
 
     private void receiveSlice(InputSlice slice, long sliceBytes, ByteBuf payload)

@@ -23,6 +23,10 @@ final class InputSlice {
     long fileId;
     long receivedBytes;
     boolean wasRedirected;
+
+    /** Whether the leader has named the relay, which may receive its own lease later. */
+    boolean mayPrecedeOffer;
+
     boolean hasLeftSlowHolder;
     int relayPollCount;
 

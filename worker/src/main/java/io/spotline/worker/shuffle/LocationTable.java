@@ -39,6 +39,8 @@ public final class LocationTable {
 
     private final Map<Integer, @Nullable Peer> relaysByCell = new HashMap<>();
 
+    private List<Peer> broadcastRelays = List.of();
+
     /** Creates an empty table, on which readers wait for the first full update. */
     public LocationTable(StageKey stage) {
         this.stage = stage;
@@ -186,6 +188,15 @@ public final class LocationTable {
 
     @Nullable Peer getAlternateHolder(int row) {
         return alternateHolders[row];
+    }
+
+    /** See {@code BroadcastRelays}. */
+    public void setBroadcastRelays(List<Peer> relays) {
+        broadcastRelays = relays;
+    }
+
+    @Nullable Peer findBroadcastRelay(int row) {
+        return broadcastRelays.isEmpty() ? null : broadcastRelays.get(row % broadcastRelays.size());
     }
 
     int getColumnCount() {

@@ -73,7 +73,7 @@ final class RequestScheduler {
         queue.addSlice(slice);
     }
 
-    private void assignToRelay(InputSlice slice, Peer relay) {
+    void assignToRelay(InputSlice slice, Peer relay) {
         slice.wasRedirected = true;
         HolderQueue queue = relayQueuesByWorkerId.get(relay.getWorkerId());
         if (queue == null) {
@@ -84,14 +84,15 @@ final class RequestScheduler {
         queue.addSlice(slice);
     }
 
-    private void pollRelayLater(InputSlice slice, Peer relay) {
+    private void pollRelayLater(List<InputSlice> slices, Peer relay) {
         scheduledPollCount++;
+        slices.forEach(slice -> slice.relayPollCount++);
         context.loop()
                 .scheduleAction(
-                        RELAY_POLL_DELAY.multipliedBy(++slice.relayPollCount),
+                        RELAY_POLL_DELAY.multipliedBy(slices.getFirst().relayPollCount),
                         () -> {
                             scheduledPollCount--;
-                            assignToRelay(slice, relay);
+                            slices.forEach(slice -> assignToRelay(slice, relay));
                             progress.continueFetch();
                         });
     }
@@ -170,12 +171,16 @@ final class RequestScheduler {
             if (isAbandoned || progress.isFinished()) {
                 return;
             }
+            List<InputSlice> pendingSlices = new ArrayList<>();
             for (HolderQueue.Redirection redirection : queue.applyResponse(response, payload)) {
                 if (redirection.isPoll()) {
-                    pollRelayLater(redirection.slice(), redirection.relay());
+                    pendingSlices.add(redirection.slice());
                 } else {
                     assignToRelay(redirection.slice(), redirection.relay());
                 }
+            }
+            if (!pendingSlices.isEmpty()) {
+                pollRelayLater(pendingSlices, queue.getHolder());
             }
             if (isBroadcast) {
                 response.getSliceBytesList().forEach(RequestScheduler.this::adaptRequestLimit);

@@ -188,7 +188,7 @@ final class ResponseEncoder {
             case READ_KIND_SHARD ->
                     shards.openShard(
                             request.getStage(), ShardStore.getShardId(request, sliceIndex));
-            case READ_KIND_RELAYED -> relay.findOffer(getSliceKey(request, sliceIndex));
+            case READ_KIND_RELAYED -> openRelayedSlice(request, sliceIndex);
             case READ_KIND_WHOLE_FILE ->
                     partitions.openWholeFile(
                             getPartitionId(request, sliceIndex), request.getDigests(sliceIndex));
@@ -203,6 +203,15 @@ final class ResponseEncoder {
             case READ_KIND_STORE_SHARDS, READ_KIND_CHUNK_OFFER, UNRECOGNIZED ->
                     throw new IllegalArgumentException("unknown kind=" + request.getKindValue());
         };
+    }
+
+    /** A reader of a broadcast has no offer for a file that it holds. */
+    private @Nullable ReadableSlice openRelayedSlice(ReadRequest request, int sliceIndex) {
+        BroadcastRelay.SliceKey key = getSliceKey(request, sliceIndex);
+        ReadableSlice offer = relay.findOffer(key);
+        return offer == null && partitions.findPartition(key.id(), key.digest()) != null
+                ? openBuckets(request, sliceIndex)
+                : offer;
     }
 
     private @Nullable ReadableSlice openBuckets(ReadRequest request, int sliceIndex) {

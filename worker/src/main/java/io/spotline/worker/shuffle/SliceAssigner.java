@@ -70,6 +70,9 @@ final class SliceAssigner {
                 localSlices.add(slice);
                 continue;
             }
+            if (assignWithinGroup(slice)) {
+                continue;
+            }
             Peer relay = selectRelay(slice);
             slice.readsStripe = relay != null;
             boolean awaitsRefill = relay == null && relays.awaitsRefill(slice);
@@ -89,6 +92,23 @@ final class SliceAssigner {
         if (!localSlices.isEmpty()) {
             loader.readLocalSlices(localSlices);
         }
+    }
+
+    /** Offers a broadcast's slice to the worker's group. Returns whether a member delivers it. */
+    private boolean assignWithinGroup(InputSlice slice) {
+        // A summary is the bucket after the others.
+        boolean isGrouped = requests.isBroadcast() && slice.range.getFirstBucket() == 0;
+        Peer member = isGrouped ? table.findBroadcastRelay(slice.row) : null;
+        if (member == null || slice.wasRedirected) {
+            return false;
+        }
+        slice.createOffer(context.relay());
+        if (member.getWorkerId() == context.workerId() || !isHealthy(member)) {
+            return false;
+        }
+        slice.mayPrecedeOffer = true;
+        requests.assignToRelay(slice, member);
+        return true;
     }
 
     /** A slice leaves a slow holder only once, so two slow holders cannot prevent progress. */
