@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 class GridShuffleIT extends WorkerFaultFixture {
     private static final int WORKER_COUNT = 6;
     private static final String DIRECT_OUTPUT_URI = TestCluster.OUTPUT_URI + "-direct";
+    private static final Duration SHARD_IDLE_TIME = Duration.ofMillis(300);
 
     private String jobId;
 
@@ -41,11 +43,21 @@ class GridShuffleIT extends WorkerFaultFixture {
         cluster.awaitStageStart(1);
         // A worker has a partition of stage 1 only once an attempt has finished its range.
         waitUntil(
-                "several workers have runs of stage 1, and have sent all shards",
+                "several workers have runs of stage 1",
                 () ->
                         listStageFiles(1).stream().map(Path::getParent).distinct().count()
-                                        >= WORKER_COUNT / 2
-                                && listFiles(".parity").isEmpty());
+                                >= WORKER_COUNT / 2);
+        waitUntil(
+                "all shards have been sent",
+                () -> {
+                    long shardBytes = sumShardBytes();
+                    Thread.sleep(SHARD_IDLE_TIME);
+                    return sumShardBytes() == shardBytes;
+                });
+    }
+
+    private long sumShardBytes() throws IOException {
+        return listFiles(".shards").stream().mapToLong(file -> file.toFile().length()).sum();
     }
 
     private List<Path> listFiles(String suffix) throws IOException {

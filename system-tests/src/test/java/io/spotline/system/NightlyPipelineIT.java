@@ -36,7 +36,13 @@ class NightlyPipelineIT {
 
     @Test
     void demoVerifiesDigestsAndWritesReport() throws Exception {
-        JsonObject report = runDemo("--scale=tiny", "--trace=none", "--save-history=history.json");
+        // The other tests have the default compression of loopback, which uses no columns.
+        JsonObject report =
+                runDemo(
+                        "--scale=tiny",
+                        "--trace=none",
+                        "--save-history=history.json",
+                        "--worker-option=--compression=adaptive");
 
         assertThat(report.keySet())
                 .contains(
