@@ -10,3 +10,17 @@ pipeline or an output of 31 GB at all. Three things need machines, and 100 worke
 - Do the gains at the job's two ends hold when the shards share their cap over a network?
 - Which causes remain under `crash`, and what does a copied GB cost with column blocks? The protection model needs that price.
 - How long does the commit of 31 GB take, and where does the data-bound pipeline lose its time under `peak`?
+
+Commit 82e39c56, measured and time-scaled, one run each, with 17 store machines: 53 core-hours. Each run with faults had the output digest of the run without.
+
+| Run | 0.4.0 | Wall time | ÷ ideal | Bill | Compute | Fetch | Output | Tails | Commit | Absent | Rebuilds | Copied |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Weighted, no faults | 389 s | 303 s | 1.18 | | 258 | 18 | 15 | 11 | 1 | | | 3 GB |
+| Weighted, `crash`, seed 9107 | 485 s | 408 s | 1.58 | 0.348 | 292 | 27 | 16 | 30 | 2 | 30 | 7 | 87 GB |
+| 144 GB, no faults | 141 s | 136 s | 1.47 | | 92 | 23 | 3 | 16 | 2 | | | 4 GB |
+| 144 GB, `peak`, seed 7301 | 326 s | 282 s | 3.06 | | 120 | 53 | 9 | 27 | 2 | 12 | 58 | 303 GB |
+| Writing 31 GB in 1,024 files | 166 s | 47 s | 1.37 | | 34 | 1 | 5 | 4 | 4 | | | |
+
+- The gains at the two ends hold. A part of them belongs to the stand-in store, whose shards now share one cap.
+- **The bill has risen from 0.321,** although the night is 77 s shorter: the baseline has lost 86 s too, and the faults cost as much as before.
+- Copies are no fewer, and column blocks have not lowered the compute time of the 144 GB on one-core machines. Those received 176 GB without faults.
