@@ -24,3 +24,7 @@ Commit 82e39c56, measured and time-scaled, one run each, with 17 store machines:
 - The gains at the two ends hold. A part of them belongs to the stand-in store, whose shards now share one cap.
 - **The bill has risen from 0.321,** although the night is 77 s shorter: the baseline has lost 86 s too, and the faults cost as much as before.
 - Copies are no fewer, and column blocks have not lowered the compute time of the 144 GB on one-core machines. Those received 176 GB without faults.
+
+## 2. Does a reference of 3 GB reach 48 workers in three times the time for one?
+
+48 copies need 144 GB, so one machine has only [measured 256 MiB](side-files.md), with a result that followed its load. This needs 48 small workers and a store.
