@@ -135,7 +135,10 @@ public final class ResumptionPlanner {
         }
         return report.getState().equals(JobStates.COMPLETED) && !options.getRetainsCompleted()
                 ? "it has completed, and was submitted without --retain-completed"
-                : "it has no completed stage to reuse";
+                : "it has no completed stage to reuse"
+                        + (options.getCacheName().isEmpty()
+                                ? ""
+                                : "; --cache without --resume reuses its branches");
     }
 
     private Resumption planStages() throws IOException {

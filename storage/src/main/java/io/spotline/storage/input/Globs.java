@@ -36,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Expands globs to pinned objects.
@@ -76,6 +77,8 @@ public final class Globs {
     private final Set<String> listedUris = ConcurrentHashMap.newKeySet();
     private final Map<String, IOException> errorsByUri = new ConcurrentHashMap<>();
     private final Set<String> listedDirectoryUris = ConcurrentHashMap.newKeySet();
+    // Read before the first listing of a local directory.
+    private @Nullable List<Path> initialMountPoints;
     // The state of the current alternative.
     private InputNames names = new InputNames("");
     private volatile boolean hasMatch;
@@ -144,8 +147,12 @@ public final class Globs {
      */
     private static Globs findStableMatches(
             ObjectStore store, String glob, PlainDirectories plainDirectories) throws IOException {
-        List<Path> initialMountPoints = MountTable.SYSTEM.readActiveMountPoints();
         Globs previous = findMatches(store, glob, plainDirectories);
+        List<Path> initialMountPoints = previous.initialMountPoints;
+        if (initialMountPoints == null) {
+            // The glob names files, so nothing was listed.
+            return previous;
+        }
         for (int expansionCount = 2; ; expansionCount++) {
             Globs current = findMatches(store, glob, plainDirectories);
             for (String uri : previous.matches.keySet()) {
@@ -407,6 +414,9 @@ public final class Globs {
 
     private Listing listEntries(String directoryUri, GlobPattern pattern) throws IOException {
         String prefix = directoryUri + pattern.literalPrefix();
+        if (!StorageUris.isS3Uri(directoryUri) && initialMountPoints == null) {
+            initialMountPoints = MountTable.SYSTEM.readActiveMountPoints();
+        }
         listedDirectoryUris.add(directoryUri);
         ListPage page = store.listAllPages(prefix, pattern.isRecursive());
         Listing listing = new Listing(new TreeMap<>(), new TreeSet<>(page.directoryUris()));

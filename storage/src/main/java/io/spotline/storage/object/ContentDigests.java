@@ -17,6 +17,7 @@ public final class ContentDigests {
     }
 
     private static final int CRC_DIGIT_COUNT = 8;
+    private static final int INITIAL_BUFFER_BYTES = 4 << 10;
     private static final int BUFFER_BYTES = 256 << 10;
     private static final long RANGE_BYTES = 32L << 20;
 
@@ -79,10 +80,13 @@ public final class ContentDigests {
     public static void readBuffers(
             InputStream input, BufferListener digester, BufferListener listener)
             throws IOException {
-        byte[] buffer = new byte[BUFFER_BYTES];
+        byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
         for (int byteCount; (byteCount = input.read(buffer)) >= 0; ) {
             digester.acceptBuffer(buffer, byteCount);
             listener.acceptBuffer(buffer, byteCount);
+            if (byteCount == buffer.length && byteCount < BUFFER_BYTES) {
+                buffer = new byte[BUFFER_BYTES];
+            }
         }
     }
 }
