@@ -45,5 +45,8 @@ public final class OrdinalGate<T> extends Operator<T> {
     @Override
     public void finishInput() {
         task.setPositionCount(recordCount);
+        if (task.getStage().hasSource()) {
+            task.countInputRecords(recordCount);
+        }
     }
 }

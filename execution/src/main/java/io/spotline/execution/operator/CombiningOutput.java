@@ -203,9 +203,12 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         pendingPartials.clear();
     }
 
-    /** Loads the object's header, and so usually its fields. */
+    /**
+     * Loads the object's header, and so usually its fields. For {@code instanceof}, C2 would guess
+     * the class, and recompile for each stage.
+     */
     private int touchAccumulator(int index) {
-        return accumulators.get(index) instanceof String ? 1 : 0;
+        return accumulators.get(index).getClass() == String.class ? 1 : 0;
     }
 
     private void combinePartial(P partial) {

@@ -4,6 +4,7 @@ import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.task.ClassSpecializer;
 import io.spotline.execution.task.OffsetInput;
 import io.spotline.execution.task.PositionGate;
+import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.ByteReader;
 import io.spotline.format.codec.Codec;
 import java.util.function.Consumer;
@@ -14,13 +15,19 @@ import org.jspecify.annotations.Nullable;
  * ClassSpecializer} template.
  */
 final class OffsetDecoder<T> implements Consumer<OffsetInput> {
+    private final TaskContext task;
     private final Codec<T> codec;
     private final @Nullable EntryLayout layout;
     private final PositionGate gate;
     private final Operator<T> output;
 
     OffsetDecoder(
-            Codec<T> codec, @Nullable EntryLayout layout, PositionGate gate, Operator<T> output) {
+            TaskContext task,
+            Codec<T> codec,
+            @Nullable EntryLayout layout,
+            PositionGate gate,
+            Operator<T> output) {
+        this.task = task;
         this.codec = codec;
         this.layout = layout;
         this.gate = gate;
@@ -33,12 +40,15 @@ final class OffsetDecoder<T> implements Consumer<OffsetInput> {
         int length = input.getLength();
         long blockPosition = input.getBlockPosition();
         ByteReader reader = new ByteReader();
+        int recordCount = 0;
         for (int offset = input.getFirstOffset(); offset < length; offset = reader.getPosition()) {
             reader.setSource(block, layout == null ? offset : layout.findValue(block, offset));
             T record = codec.decode(reader);
             if (gate.admitItem(blockPosition + offset, reader.getPosition() - offset)) {
                 output.emit(record);
+                recordCount++;
             }
         }
+        task.countInputRecords(recordCount);
     }
 }

@@ -134,7 +134,8 @@ public final class StageReaders {
 
     private static <T> ObjIntConsumer<byte[]> createDecoder(
             TaskContext task, Codec<T> codec, @Nullable EntryLayout layout, Operator<T> output) {
-        return task.getSpecializer().createInstance(BlockDecoder.class, codec, layout, output);
+        return task.getSpecializer()
+                .createInstance(RecordDecoder.class, task, codec, layout, output);
     }
 
     private static List<InputSplit> locateSplits(

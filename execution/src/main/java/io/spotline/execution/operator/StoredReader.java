@@ -25,7 +25,8 @@ public record StoredReader<T>(Class<T> type, @Nullable EntryLayout layout)
             readRange(
                     task,
                     gate,
-                    context.specializeTemplate(OffsetDecoder.class, codec, layout, gate, output));
+                    context.specializeTemplate(
+                            OffsetDecoder.class, task, codec, layout, gate, output));
             return;
         }
         for (int index = 0; index < task.getStage().getInputsCount(); index++) {

@@ -16,6 +16,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * does not affect the output.
  */
 final class SpecializationPolicy {
+    // A rebuild or a released range can have a low index at any time.
+    private static final double MIN_PROGRESS = 1.0 / 16;
+
     private final ClassSpecializer specializer = new ClassSpecializer();
     // Stages with equal classes, such as branches and the rounds of a loop, count together.
     private final Map<List<Class<?>>, AtomicLong> recordCountsByClasses = new ConcurrentHashMap<>();
@@ -37,7 +40,9 @@ final class SpecializationPolicy {
 
     /** Tasks start roughly in the order of their indexes. */
     private static double computeProgress(TaskContext task) {
-        return (task.getPartitionIndex() + 1.0) / task.getTask().getLayout().getTaskCount();
+        return Math.max(
+                MIN_PROGRESS,
+                (task.getPartitionIndex() + 1.0) / task.getTask().getLayout().getTaskCount());
     }
 
     private AtomicLong findRecordCount(PlannedStage stage) {

@@ -266,14 +266,14 @@ public final class TaskContext {
         return positionCount;
     }
 
-    /** Call after reading a block of a partition. */
-    public void countInputRecords(int recordCount) {
+    /** Call after reading a block of a partition, or a source. */
+    public void countInputRecords(long recordCount) {
         inputRecordCount += recordCount;
     }
 
     /** Returns the records that the attempt has read, as far as they are counted, and written. */
     public long estimateProcessedRecordCount() {
-        return Math.max(inputRecordCount, positionCount) + result.getRecordCount();
+        return inputRecordCount + result.getRecordCount();
     }
 
     public Path createScratchFile() throws IOException {

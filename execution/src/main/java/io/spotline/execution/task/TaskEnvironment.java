@@ -112,6 +112,6 @@ public interface TaskEnvironment extends SourceEnvironment {
      * operators are {@linkplain ClassSpecializer specialized}.
      */
     default long getMinSpecializedRecordCount() {
-        return 16_000_000;
+        return 48_000_000;
     }
 }

@@ -6,6 +6,7 @@ import static java.lang.invoke.MethodType.methodType;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Array;
+import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ public final class HeapSizes {
     private static final int OBJECT_BYTES = 24;
     private static final int FIELD_BYTES = 8;
     private static final int SAMPLE_SIZE = 256;
+    private static final int VARIABLE_BYTES = -1;
 
     /** The estimates for the values of one type. */
     @FunctionalInterface
@@ -32,6 +34,11 @@ public final class HeapSizes {
             new ClassValue<>() {
                 @Override
                 protected Estimator computeValue(Class<?> type) {
+                    int fixedBytes = findFixedBytes(type);
+                    if (fixedBytes != VARIABLE_BYTES) {
+                        // These types share one class, which is compiled once and usually inlined.
+                        return (value, _) -> value == null ? 0 : fixedBytes;
+                    }
                     return type.isRecord()
                             ? HiddenClassBuilder.implementInterface(
                                     type.getSimpleName() + "HeapEstimator",
@@ -46,6 +53,21 @@ public final class HeapSizes {
     /** Returns a faster equivalent of this class's methods, for values of {@code type} and null. */
     public static Estimator getEstimator(Class<?> type) {
         return ESTIMATORS.get(type);
+    }
+
+    /**
+     * Returns the estimate for every value of {@code type} but null, or {@link #VARIABLE_BYTES}.
+     */
+    private static int findFixedBytes(Class<?> type) {
+        if (!type.isRecord()) {
+            return methodType(type).unwrap().returnType().isPrimitive()
+                    ? OBJECT_BYTES
+                    : VARIABLE_BYTES;
+        }
+        RecordComponent[] components = type.getRecordComponents();
+        return Arrays.stream(components).allMatch(component -> component.getType().isPrimitive())
+                ? OBJECT_BYTES + FIELD_BYTES * components.length
+                : VARIABLE_BYTES;
     }
 
     /** {@code value} has a supported type, or is an array or a list of such values. */
