@@ -57,8 +57,34 @@ CRC32C that S3 checks, so a confirmed checksum ties the stored bytes to the task
 Rejected: a receipt object per part, which doubles the requests; and S3's full-object checksums, which MinIO does not keep for copied parts.
 The cost is that damage which leaves the ETag and length unchanged, between the upload and the commit, is now published.
 
-The effect on the weighted pipeline has not been measured. Nothing ran on AWS.
-The leader still reads reused parts and an export's copies, and a job still reads an input twice if it is a named file or in a directory.
+Nothing ran on AWS.
+
+### Copies and assembled files
+
+| Bytes | Crossings of the cap before | Now | How |
+| --- | --- | --- | --- |
+| A large named file | 4: the segment, its check, the copy, the read-back | 2 | HeadObject returns the segment's stored CRC-32C, and the copy names that ETag. Without a stored checksum, that version is read. |
+| A reused part, an exported file | 2, one through the leader | 1 | The store copies a version that was verified, with `If-Match`. The commit record and the cache entry get the copy's version digest. |
+| A named file as a later job's input | 2 | 1 | The manifest has each file's version digest, if the listing matches the sum that the worker reported. |
+
+This trusts the store to copy correctly, as it is trusted to keep what it acknowledged. An export of 0.4.0 also found damage behind an unchanged ETag.
+Checksums of copied parts would prove more, but MinIO computes none. A copy between two endpoints or into a directory passes through the leader, and is still read.
+
+An input in a directory is still read twice, on purpose. No file system call confirms a checksum, so an unchanged inode, size and time would miss exactly
+the damage that the digest is for. Verifying while parsing would need digests of ranges, which manifests lack.
+
+### From the last upload to the manifest
+
+Measured on a local cluster with 30 ms per request and a load average of 180 on 32 cores. The job writes `range(1024)` as text once or eight times. Its parts
+have 30 kB, not the 30 MB of the 31 GB job, but the request log shows no read of a part, also after the failover.
+
+| Files | Leader | Seconds, each run | Requests |
+| --- | --- | --- | --- |
+| 1,024 | stays | 3.2 (the cluster's first job), 2.0, 1.7, 1.9 | 35 |
+| 8,192 | stays | 5.1 | 84 |
+| 1,024 | killed 0.1 s after the last upload | 4.4, 5.6, 4.6 | 130 to 160 |
+
+The attempts were listed four times, at one sequential request per 1,000 files. The deciding leader now skips the second listing.
 
 ## Timeouts
 

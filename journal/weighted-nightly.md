@@ -53,6 +53,8 @@ The last two rows have a later build and need only 10 GB of memory. The rows' di
 - **The jar may bound the first stage as much as the input does.** Every worker downloads it from the store through the output's cap: 100 × 247 kB at one
   real shard's 1.8 MB/s is 14 s. The stage that reads a file of 189 bytes took 17.7 s on the real fleet, and 18.6 s here. Each replacement downloads it again.
 
+[store-scheduling.md](store-scheduling.md) confirms and removes both.
+
 ## The simulator
 
 It already read a report's graph and wrote the sinks' files. Three parts were added, in this order. Simulated wall seconds on 100 workers, with `overlay`:

@@ -48,16 +48,14 @@ final class TestCluster implements AutoCloseable {
     TestCluster(
             Path directory, String name, int workerCount, int coreCount, String... workerArguments)
             throws Exception {
+        this(directory, name, createConfig(workerCount, coreCount, workerArguments));
+    }
+
+    TestCluster(Path directory, String name, ClusterConfig config) throws Exception {
         this.directory = directory;
         controlDirectory = Files.createDirectory(directory.resolve("control"));
         jobsJar = TestFiles.createJobsJar(directory);
         new Launcher(directory).checkCommand("create-cache");
-        ClusterConfig config =
-                new ClusterConfig()
-                        .setWorkerSlots(0, workerCount)
-                        .addWorkerArgument("--cores=" + coreCount);
-        (workerArguments.length == 0 ? Stream.of("--memory=512m") : Stream.of(workerArguments))
-                .forEach(config::addWorkerArgument);
         processes = LocalCluster.startTemporaryCluster(directory, config);
         processes.keepLogs(
                 Path.of("target", "cluster-logs", name)
@@ -66,6 +64,16 @@ final class TestCluster implements AutoCloseable {
         S3Config s3Config = processes.getS3Config();
         storeFaults = new FaultClient(s3Config.endpoint(), s3Config.accessKey());
         store = ObjectStores.createStore(s3Config);
+    }
+
+    static ClusterConfig createConfig(int workerCount, int coreCount, String... workerArguments) {
+        ClusterConfig config =
+                new ClusterConfig()
+                        .setWorkerSlots(0, workerCount)
+                        .addWorkerArgument("--cores=" + coreCount);
+        (workerArguments.length == 0 ? Stream.of("--memory=512m") : Stream.of(workerArguments))
+                .forEach(config::addWorkerArgument);
+        return config;
     }
 
     /** Submits a {@link GatedJob} that writes to {@link #OUTPUT_URI}, and returns its id. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes the number of workers that the jobs can use. A job keeps enough workers for its widest
  * stage so far, because most stages end before a new worker would arrive. Only an {@link
- * InputPhase} lowers that number.
+ * InputPhase} lowers that number, and the end of a job that only writes its output.
  */
 public final class FleetSizer {
     /** A job that fails on this many further workers is the likely cause itself. */
@@ -195,7 +195,14 @@ public final class FleetSizer {
                     computingTaskCount += unfinishedCount;
                 }
             }
-            long width = Math.max(widestTaskCount, readingTaskCount + computingTaskCount);
+            // One further worker can take a second attempt.
+            long reservedCount =
+                    isOnlyWriting(job)
+                            ? Math.min(
+                                    widestTaskCount,
+                                    computingTaskCount + readingTaskCount + (long) slotsPerWorker)
+                            : widestTaskCount;
+            long width = Math.max(reservedCount, readingTaskCount + computingTaskCount);
             if (job.needsDedicatedJvm) {
                 width = (long) (Math.ceil(width / slotsPerWorker) * slotsPerWorker);
             }
@@ -222,6 +229,14 @@ public final class FleetSizer {
                 Math.max(1, minCount),
                 limitCount(
                         (long) readingCount + countWorkers(otherTaskCount) + countSubstitutes()));
+    }
+
+    /** Returns whether only sinks of {@code job} run, and no other stage will. */
+    private static boolean isOnlyWriting(JobRun job) {
+        return !job.runningStages.isEmpty()
+                && job.runningStages.stream()
+                        .allMatch(stage -> stage.isSink() && !stage.isCompleted())
+                && job.completionMicros.size() + job.runningStages.size() == job.usedStageCount;
     }
 
     /** Returns the number of workers to add for those that fail every attempt of a job. */
@@ -267,15 +282,20 @@ public final class FleetSizer {
         return (long) Math.ceil(slotsPerWorker / Math.max(1, attemptCount));
     }
 
-    /** Returns false if {@code worker} can hold a command for which other workers are too small. */
+    /**
+     * Returns false if {@code worker} must stay for an output, or can hold a command for which
+     * other workers are too small.
+     */
     private boolean isDispensable(WorkerState worker) {
-        return listDemandingJobs().stream()
-                .flatMap(job -> job.heavyStages.stream())
-                .filter(worker::canHoldTask)
-                .allMatch(
-                        stage ->
-                                fleet.getWorkers().stream()
-                                        .allMatch(other -> other.canHoldTask(stage)));
+        return !worker.isUploading()
+                && !worker.hasUnrecordedPart()
+                && listDemandingJobs().stream()
+                        .flatMap(job -> job.heavyStages.stream())
+                        .filter(worker::canHoldTask)
+                        .allMatch(
+                                stage ->
+                                        fleet.getWorkers().stream()
+                                                .allMatch(other -> other.canHoldTask(stage)));
     }
 
     private int countActiveWorkers() {

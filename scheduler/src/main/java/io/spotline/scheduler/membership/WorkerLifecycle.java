@@ -246,24 +246,12 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
 
     /** Lets draining workers exit, and so stop being billed, once nothing depends on them. */
     public void releaseDrainedWorkers() {
-        // Until a sink has completed, a new leader learns of its part files only from their
-        // writers.
-        boolean hasUnrecordedParts =
-                !fleet.getDrainingWorkers().isEmpty()
-                        && jobsById.values().stream()
-                                .filter(job -> !job.isEndDelayed)
-                                .flatMap(job -> job.stages.listActiveStages().stream())
-                                .anyMatch(
-                                        stage ->
-                                                stage.isSink()
-                                                        && stage.results.count > 0
-                                                        && !stage.isCompleted());
         int remainingCount = fleet.getWorkersByLoad().size();
         for (WorkerState worker : List.copyOf(fleet.getDrainingWorkers())) {
             // The policy counts the retiring workers too, so it can ask for more copies than fit.
             int maxCopyCount = worker.isRetiring ? Math.max(1, remainingCount) : Integer.MAX_VALUE;
             if (worker.attemptsById.isEmpty()
-                    && !(worker.isRetiring && hasUnrecordedParts)
+                    && !(worker.isRetiring && worker.hasUnrecordedPart())
                     && !checkpoints.isTransferring(worker)
                     && worker.partitions.stream()
                             .filter(partition -> !partition.stage.job.isEndDelayed)

@@ -6,6 +6,7 @@ import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.Release;
 import io.spotline.protocol.message.ShardUsage;
 import io.spotline.protocol.message.StageKey;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -100,6 +101,9 @@ public final class WorkerState {
 
     /** The attempts that upload a sink part. They are no load. */
     int uploadCount;
+
+    /** The incomplete sinks of which this worker has written a part, and some completed ones. */
+    private final Set<StageRun> writtenSinks = new HashSet<>();
 
     public long storedBytes;
 
@@ -196,6 +200,17 @@ public final class WorkerState {
         return load > 0 || isUploading();
     }
 
+    public void recordSinkPart(StageRun sink) {
+        writtenSinks.removeIf(StageRun::isCompleted);
+        writtenSinks.add(sink);
+    }
+
+    /** Until a sink has completed, a new leader learns of its parts only from their writers. */
+    public boolean hasUnrecordedPart() {
+        return writtenSinks.stream()
+                .anyMatch(sink -> !sink.isCompleted() && !sink.job.isEndDelayed);
+    }
+
     public boolean isUploading() {
         return uploadCount > 0;
     }
@@ -255,6 +270,7 @@ public final class WorkerState {
 
     public void removeJob(JobRun job) {
         partitions.removeJob(job);
+        writtenSinks.removeIf(sink -> sink.job == job);
         unreachablePartitions.removeIf(partition -> partition.stage.job == job);
         storedBytes = 0;
         outputPieceBytes = 0;

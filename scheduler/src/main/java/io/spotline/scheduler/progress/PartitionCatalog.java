@@ -73,6 +73,7 @@ public final class PartitionCatalog {
             if (partition.objectId == 0) {
                 partition.recordObject(info.getObjectId(), info.getVersionDigest());
             }
+            worker.recordSinkPart(stage);
             lineage.markChanged(partition);
             cancelRedundantAttempts(partition);
         } else {

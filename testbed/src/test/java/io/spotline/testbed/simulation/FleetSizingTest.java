@@ -59,6 +59,15 @@ class FleetSizingTest {
                             240_000,
                             0.3,
                             0));
+            return runStages(stages, workerCount, policy, autoscales, events);
+        }
+
+        SimulationResult runStages(
+                List<StageProfile> stages,
+                int workerCount,
+                PolicyKind policy,
+                boolean autoscales,
+                TraceEvent... events) {
             FleetProfile fleet =
                     new FleetProfile(
                             workerCount,
@@ -113,6 +122,52 @@ class FleetSizingTest {
         assertThat(report.getRebuiltPartitionCount()).isZero();
         assertThat(scaled.statistics().getAnnouncedBurstCount()).isZero();
         assertThat(report.getDecisionsList()).extracting(PolicyDecision::getKind).contains("fleet");
+    }
+
+    /** Eight parts of different sizes take 3,000 s at the cap. */
+    private static SimulationResult writeLargeOutput(boolean autoscales, TraceEvent... events) {
+        List<StageProfile> stages =
+                List.of(
+                        new StageProfile(
+                                "generate",
+                                List.of(),
+                                OutputKind.OUTPUT_KIND_SHUFFLED,
+                                400,
+                                0,
+                                TaskCounts.findRawBytes(8),
+                                1e6,
+                                8000,
+                                0.3,
+                                0),
+                        new StageProfile(
+                                "write",
+                                List.of(JobProfile.createInput(0, InputKind.INPUT_KIND_SHUFFLE)),
+                                OutputKind.OUTPUT_KIND_SINK,
+                                0,
+                                0,
+                                300e9,
+                                300e9,
+                                80,
+                                0.6,
+                                0));
+        return Trial.STORE_LIMITED.runStages(
+                stages, WORKER_COUNT, PolicyKind.COPIES_2, autoscales, events);
+    }
+
+    @Test
+    void releasesWorkersThatTheLastUploadsCannotUse() {
+        SimulationResult fixed = writeLargeOutput(false);
+        SimulationResult scaled =
+                writeLargeOutput(true, new TraceEvent(2900, TraceEvent.Kind.KILL_LEADER, 0, 0));
+
+        assertThat(getWorkerCountAt(scaled.report(), 1000)).isBetween(8, 10);
+        assertThat(scaled.measurements().billedWorkerSeconds())
+                .isLessThan(0.4 * fixed.measurements().billedWorkerSeconds());
+        assertThat(scaled.report().getLeaderChangeCount()).isEqualTo(1);
+        assertThat(scaled.report().getRecomputedSeconds())
+                .isLessThan(fixed.report().getRecomputedSeconds() + 1);
+        assertThat(scaled.report().getWallSeconds())
+                .isLessThan(1.01 * fixed.report().getWallSeconds());
     }
 
     @Test
