@@ -85,4 +85,39 @@ class SqlIT {
                     .isEqualTo(TestFiles.concatenateParts(directory.resolve("calm/sums")));
         }
     }
+
+    @Test
+    void cancelsASelectThatNobodyAwaitsAndSubmitsACopyOnce() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, "SqlIT-cancel")) {
+            Launcher launcher = new Launcher(directory, cluster.processes.getDirectory());
+            String endlessQuery =
+                    "SELECT count(*) FROM generate_series(1, 1000000000000000) g(i) WHERE i % 7 = 9";
+
+            assertThat(launcher.runCommand("sql", "--timeout=1s", "-c", endlessQuery).errors())
+                    .contains("cancelled job");
+            String timedOutJobId = cluster.client.findLatestJobId();
+            assertThat(cluster.client.getJob(timedOutJobId).getState()).isEqualTo("cancelled");
+
+            Launcher.RunningCommand command = launcher.startCommand("sql", "-c", endlessQuery);
+            Conditions.waitUntil(
+                    "the second job exists",
+                    () -> !cluster.client.findLatestJobId().equals(timedOutJobId));
+            command.process().toHandle().destroy();
+            command.awaitResult();
+            assertThat(cluster.client.getJob(cluster.client.findLatestJobId()).getState())
+                    .isEqualTo("cancelled");
+
+            Object[] copy = {
+                "sql",
+                "--no-wait",
+                "--idempotency-key=a",
+                "--output=one",
+                "-c",
+                "COPY (SELECT 1 AS a) TO 'a.csv'"
+            };
+            assertThat(launcher.checkCommand(copy).output())
+                    .isEqualTo(launcher.checkCommand(copy).output())
+                    .isEqualTo(cluster.client.findLatestJobId() + "\n");
+        }
+    }
 }

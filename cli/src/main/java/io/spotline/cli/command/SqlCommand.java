@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -82,6 +83,11 @@ final class SqlCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "the options of a temporary cluster, such as --workers, exclude those of a running one");
         }
+        // Connecting takes as long as compiling, and a small query no longer than either.
+        Future<ClusterQuery.Connection> pendingConnection =
+                isTemporary || explains
+                        ? null
+                        : ClusterQuery.startConnecting(connection::createClient);
         try (ObjectStore store =
                         isTemporary ? ObjectStores.createDefault() : connection.createStore();
                 QueryJob job =
@@ -104,12 +110,13 @@ final class SqlCommand implements Callable<Integer> {
                             job.printResult(report.getOutputUri(), format);
                         }
                     };
-            return isTemporary
+            return pendingConnection == null
                     ? temporaryRun.runJob(
                             planJob(job, job.getDirectory().resolve("output").toString(), store),
                             waitOptions,
                             printer)
-                    : runOnCluster(job, store, printer);
+                    : runOnCluster(
+                            ClusterQuery.awaitConnection(pendingConnection), job, store, printer);
         }
     }
 
@@ -151,11 +158,15 @@ final class SqlCommand implements Callable<Integer> {
                 store);
     }
 
-    private int runOnCluster(QueryJob job, ObjectStore store, TemporaryRun.ResultPrinter printer)
+    private int runOnCluster(
+            ClusterQuery.Connection cluster,
+            QueryJob job,
+            ObjectStore store,
+            TemporaryRun.ResultPrinter printer)
             throws IOException, InterruptedException {
-        try (ApiClient client = connection.createClient()) {
+        try (ApiClient client = cluster.client()) {
             if (job.hasResult()) {
-                try (ClusterQuery query = new ClusterQuery(client, store)) {
+                try (ClusterQuery query = new ClusterQuery(cluster, store)) {
                     JobReport report = query.submitJob(planJob(job, query.getResultUri(), store));
                     return awaitJob(client, report, query::recordReport, printer);
                 }

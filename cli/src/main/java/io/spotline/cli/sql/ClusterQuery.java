@@ -1,5 +1,6 @@
 package io.spotline.cli.sql;
 
+import com.google.common.base.Throwables;
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.client.JobSubmission;
 import io.spotline.protocol.JobStates;
@@ -7,7 +8,12 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,15 +29,42 @@ public final class ClusterQuery implements AutoCloseable {
     private @Nullable JobReport report;
     private boolean isClosed;
 
-    public ClusterQuery(ApiClient client, ObjectStore store)
-            throws IOException, InterruptedException {
-        this.client = client;
+    /** A client, and the store of its cluster. */
+    public record Connection(ApiClient client, String storeUri) {}
+
+    public ClusterQuery(Connection connection, ObjectStore store) {
+        client = connection.client;
         this.store = store;
         // The workers can write there, whichever machine they are on.
-        resultUri =
-                client.getClusterStatus().getStoreUri().replaceFirst("/?$", "/query-results/")
-                        + UUID.randomUUID();
+        resultUri = connection.storeUri.replaceFirst("/?$", "/query-results/") + UUID.randomUUID();
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+        // The first request to a store is slow. Reading the result reports any failure.
+        var _ = startTask(() -> store.findObject(resultUri));
+    }
+
+    public static Future<Connection> startConnecting(Callable<ApiClient> createClient) {
+        return startTask(
+                () -> {
+                    ApiClient client = createClient.call();
+                    return new Connection(client, client.getClusterStatus().getStoreUri());
+                });
+    }
+
+    public static Connection awaitConnection(Future<Connection> connection)
+            throws IOException, InterruptedException {
+        try {
+            return connection.get();
+        } catch (ExecutionException exception) {
+            Throwable cause = Objects.requireNonNull(exception.getCause());
+            Throwables.throwIfUnchecked(cause);
+            throw cause instanceof IOException failure ? failure : new IOException(cause);
+        }
+    }
+
+    private static <T> Future<T> startTask(Callable<T> action) {
+        FutureTask<T> task = new FutureTask<>(action);
+        Thread.ofPlatform().daemon().start(task);
+        return task;
     }
 
     public String getResultUri() {
