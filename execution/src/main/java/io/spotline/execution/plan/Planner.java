@@ -391,7 +391,25 @@ final class Planner {
                 && consumers.getFirst().operation instanceof Operation.Join join
                 && join.definition().ignoresUnmatched()
                 && consumers.getFirst().parents.getFirst() == shuffle
-                && consumers.getFirst().parents.stream().noneMatch(keyReuse::isOmitted);
+                && consumers.getFirst().parents.stream().noneMatch(keyReuse::isOmitted)
+                && !isFilteredBySource(shuffle, consumers.getFirst().parents.getLast());
+    }
+
+    /** Returns whether the source of {@code left} already reads only the keys of {@code right}. */
+    private static boolean isFilteredBySource(Node left, Node right) {
+        Node source = listFusableAncestors(left).getLast();
+        return source.operation instanceof Operation.Read
+                && listFusableAncestors(right).stream().anyMatch(source.parents::contains);
+    }
+
+    /** Returns the parent of {@code shuffle}, and the parents of narrow operators from there. */
+    private static List<Node> listFusableAncestors(Node shuffle) {
+        List<Node> nodes = new ArrayList<>(shuffle.parents);
+        while (nodes.size() < MAX_FUSED_OPERATOR_COUNT
+                && nodes.getLast().operation instanceof Operation.Narrow) {
+            nodes.add(nodes.getLast().parents.getFirst());
+        }
+        return nodes;
     }
 
     private StageBuilder planJoin(Node node, Operation.Join join) {
