@@ -65,8 +65,11 @@ public final class ScriptBinder {
                     bindFormat(copy),
                     copy.query());
             Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+            boolean writesNames =
+                    !(outputs.getLast().format() instanceof Output.Format.Csv csv)
+                            || csv.hasHeader();
             for (Column column : outputs.getLast().columns()) {
-                if (!names.add(column.getName())) {
+                if (writesNames && !names.add(column.getName())) {
                     throw new QueryException(
                             "the column \"%s\" occurs twice; add an alias".formatted(column));
                 }

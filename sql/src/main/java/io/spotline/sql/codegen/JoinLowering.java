@@ -62,10 +62,7 @@ final class JoinLowering {
         Set<Column> used = new HashSet<>(required);
         used.addAll(join.findUsedColumns());
         Rows matchable = dropsLeftRows() ? removeNullKeys(leftInput, Term::left) : leftInput;
-        left =
-                isBroadcast && condition.overlap().isEmpty()
-                        ? matchable
-                        : job.compactRows(matchable, used);
+        left = isBroadcast ? matchable : job.compactRows(matchable, used);
         right =
                 job.compactRows(
                         kind == JoinKind.FULL
@@ -153,6 +150,10 @@ final class JoinLowering {
     }
 
     Rows lowerJoin() {
+        if (kind != JoinKind.INNER && condition.overlap().isPresent()) {
+            throw new IllegalStateException(
+                    "JoinRewriter has left an overlap in a join of kind=" + kind);
+        }
         Expression residual = Operation.createAnd(condition.residual());
         if (kind == JoinKind.INNER
                 && (residual.equals(Literal.TRUE)
@@ -197,14 +198,13 @@ final class JoinLowering {
     /** Widens the intervals of an inclusive comparison. The residual removes the extra pairs. */
     private Operand createBound(
             Rows rows, Term term, Function<Term, Expression> getSide, int outwardStep) {
-        boolean isStrict = term.operator() == Operator.LESS || term.operator() == Operator.GREATER;
         Expression bound =
                 Call.create(
                         Integers.class,
                         "addSaturating",
                         BIGINT,
                         JobBuilder.toLong(getSide.apply(term)),
-                        Literal.createInteger(isStrict ? 0 : outwardStep));
+                        Literal.createInteger(term.isStrict() ? 0 : outwardStep));
         return job.createFunction(rows.columns()).returnValue(ToLongFunction.class, bound);
     }
 

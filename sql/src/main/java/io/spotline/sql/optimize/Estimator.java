@@ -15,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Estimates the rows of plans, assuming independent columns and joins along foreign keys. */
 public final class Estimator {
@@ -51,6 +52,10 @@ public final class Estimator {
                 double min,
                 double max) {
             this(distinctCount, isCountKnown, tableRowCount, min, max, 1);
+        }
+
+        Domain withDistinctCount(double count) {
+            return new Domain(count, isCountKnown, tableRowCount, min, max, keptShare);
         }
 
         Domain withKeptShare(double share) {
@@ -255,7 +260,26 @@ public final class Estimator {
     private static Estimate estimateJoin(Plan.Join join, Estimate left, Estimate right) {
         Map<Column, Domain> domains = new HashMap<>(left.domains);
         domains.putAll(right.domains);
-        double matchCount = countMatches(JoinCondition.analyzeJoin(join), left, right);
+        JoinCondition condition = JoinCondition.analyzeJoin(join);
+        double matchCount = countMatches(condition, left, right);
+        if (join.kind() == Plan.JoinKind.INNER || join.kind() == Plan.JoinKind.SEMI) {
+            for (JoinCondition.Term key : condition.keys()) {
+                // The bounds of a sparse foreign key overstate its values.
+                double count =
+                        Math.min(
+                                left.getDomain(key.left()).distinctCount,
+                                right.getDomain(key.right()).distinctCount);
+                Stream.of(key.left(), key.right())
+                        .forEach(
+                                value -> {
+                                    if (value instanceof Column column) {
+                                        domains.computeIfPresent(
+                                                column,
+                                                (_, domain) -> domain.withDistinctCount(count));
+                                    }
+                                });
+            }
+        }
         return new Estimate(
                 switch (join.kind()) {
                     case INNER -> matchCount;
@@ -284,7 +308,15 @@ public final class Estimator {
                         * right.rowCount
                         / keyCount
                         * StrictMath.pow(
-                                DEFAULT_SELECTIVITY, Math.min(2, condition.residual().size()));
+                                DEFAULT_SELECTIVITY,
+                                Math.min(
+                                        2,
+                                        condition.residual().stream()
+                                                .filter(
+                                                        term ->
+                                                                !term.hasOperator(
+                                                                        Operator.NOT_EQUAL))
+                                                .count()));
         return condition.overlap().isPresent() ? Math.max(left.rowCount, right.rowCount) : count;
     }
 

@@ -14,11 +14,15 @@ import java.util.Set;
 /**
  * A join's condition, divided by how it can be evaluated.
  *
- * @param residual the conditions other than the keys, including those of the overlap
+ * @param residual the conditions other than the keys, and those of an overlap with an inclusive one
  */
 public record JoinCondition(List<Term> keys, List<Expression> residual, Optional<Overlap> overlap) {
     /** A comparison of a value of the left side with one of the right side. */
-    public record Term(Operator operator, Expression left, Expression right) {}
+    public record Term(Operator operator, Expression left, Expression right) {
+        public boolean isStrict() {
+            return operator == Operator.LESS || operator == Operator.GREATER;
+        }
+    }
 
     /** The left start is below the right end, and the left end above the right start. */
     public record Overlap(Term leftStart, Term leftEnd) {}
@@ -56,12 +60,18 @@ public record JoinCondition(List<Term> keys, List<Expression> residual, Optional
                         .add(term);
             }
         }
-        return new JoinCondition(
-                keys,
-                residual,
-                starts.isEmpty() || ends.isEmpty()
-                        ? Optional.empty()
-                        : Optional.of(new Overlap(starts.getFirst(), ends.getFirst())));
+        if (starts.isEmpty() || ends.isEmpty()) {
+            return new JoinCondition(keys, residual, Optional.empty());
+        }
+        Overlap overlap = new Overlap(starts.getFirst(), ends.getFirst());
+        if (overlap.leftStart.isStrict() && overlap.leftEnd.isStrict()) {
+            residual.removeIf(
+                    condition ->
+                            findTerm(condition, leftColumns, rightColumns)
+                                    .filter(List.of(overlap.leftStart, overlap.leftEnd)::contains)
+                                    .isPresent());
+        }
+        return new JoinCondition(keys, residual, Optional.of(overlap));
     }
 
     private static Optional<Term> findTerm(

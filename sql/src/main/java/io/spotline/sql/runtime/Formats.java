@@ -18,8 +18,11 @@ public final class Formats {
 
     /** Lists and structs become JSON. */
     public static String formatValue(Object value) {
+        // A switch on types is slow until the JIT compiler has inlined it.
+        if (value instanceof String || value instanceof Long || value instanceof Integer) {
+            return value.toString();
+        }
         return switch (value) {
-            case String text -> text;
             case BigDecimal number -> number.toPlainString();
             case Double _, Float _ -> formatFloatingPoint((Number) value);
             case Instant time -> Dates.formatInstant(time);
@@ -46,17 +49,30 @@ public final class Formats {
      * blank lines.
      */
     public static String formatCsvRow(List<?> values, String separator) {
-        StringJoiner row = new StringJoiner(separator);
-        for (Object value : values) {
+        StringBuilder row = new StringBuilder();
+        for (int index = 0; index < values.size(); index++) {
+            Object value = values.get(index);
             String text = value == null ? "" : formatValue(value);
-            boolean needsQuotes =
-                    ((value != null || values.size() == 1) && text.isEmpty())
-                            || text.contains(separator)
-                            || text.chars()
-                                    .anyMatch(code -> code == '"' || code == '\n' || code == '\r');
-            row.add(needsQuotes ? '"' + text.replace("\"", "\"\"") + '"' : text);
+            row.append(index == 0 ? "" : separator);
+            if (text.isEmpty()
+                    ? value != null || values.size() == 1
+                    : needsQuotes(text, separator)) {
+                row.append('"').append(text.replace("\"", "\"\"")).append('"');
+            } else {
+                row.append(text);
+            }
         }
         return row.toString();
+    }
+
+    private static boolean needsQuotes(String text, String separator) {
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character == '"' || character == '\n' || character == '\r') {
+                return true;
+            }
+        }
+        return text.contains(separator);
     }
 
     public static String formatJsonArray(List<?> values) {
