@@ -20,6 +20,7 @@ from inputs import generate_once
 from spark_runs import SparkCluster, start_spark
 from spotline_runs import SpotlineCluster, create_run, run_command, start_spotline
 from sql_inputs import (
+    format_copy,
     format_views,
     list_tables,
     load_queries,
@@ -96,7 +97,7 @@ def run_spotline_query(
         f"--output={output_directory}",
     ]
     arguments += [f"--timeout={cluster.timeout_seconds:.0f}s", "-c"]
-    arguments += [f"{views} COPY ({query}) TO 'result' (FORMAT csv, HEADER false)"]
+    arguments += [views + format_copy(query, "result")]
     start_time = time.monotonic()
     report_path.write_text(run_command(cluster.log_directory, "sql", *arguments))
     command_seconds = time.monotonic() - start_time

@@ -154,3 +154,7 @@ def format_views(directory: Path) -> str:
         f"CREATE VIEW {table.name} AS SELECT * FROM read_parquet({quote_path(table / '*.parquet')});"
         for table in list_tables(directory)
     )
+
+
+def format_copy(query: str, output_name: str) -> str:
+    return f"COPY ({query}) TO '{output_name}' (FORMAT csv, HEADER false);\n"
