@@ -67,3 +67,4 @@ SELECT i % 1000, count(*), min(j) FROM generate_series(1, 30000) x(i) LEFT JOIN 
 SELECT count(*), sum(i) FROM generate_series(1, 20000) x(i) WHERE i % 2 = 0 OR EXISTS (SELECT 1 FROM generate_series(1, 40000) y(j) WHERE j = 3 * i AND j % 7 > i % 7)
 SELECT count(*), sum(j) FROM generate_series(1, 100000) x(i) JOIN generate_series(1, 100000) y(j) ON j BETWEEN i - 1 AND i + 1
 SELECT 'chr' || c % 2, 'a' || c + 1 || 'b', 1 + c * 2 || s || 3 * (c - 1) - 4, s || (s || (c + 1) * 2), length(s || 'a') + 1, s || c::BIGINT - 1 LIKE 'a' || '%' FROM t1
+SELECT x.id, z.id FROM t1 x LEFT JOIN t2 y ON x.a = y.a JOIN t3 z ON y.c = z.c AND coalesce(y.b, 0) < 5 WHERE z.c = (SELECT min(c) FROM t2)

@@ -72,7 +72,10 @@ public final class Estimator {
         Domain getDomain(Expression value) {
             Set<Column> columns = value.findColumns();
             Domain domain = columns.size() == 1 ? domains.get(columns.iterator().next()) : null;
-            if (domain == null) {
+            if (domain == null && rowCount == 1 && !columns.isEmpty()) {
+                // The result of a scalar subquery is one of the values that it is compared with.
+                return new Domain(Float.MAX_VALUE, false, Float.MAX_VALUE, Double.NaN, Double.NaN);
+            } else if (domain == null) {
                 return new Domain(
                         columns.isEmpty() ? 1 : rowCount, false, rowCount, Double.NaN, Double.NaN);
             }
@@ -309,14 +312,15 @@ public final class Estimator {
                         / keyCount
                         * StrictMath.pow(
                                 DEFAULT_SELECTIVITY,
-                                Math.min(
-                                        2,
-                                        condition.residual().stream()
-                                                .filter(
-                                                        term ->
-                                                                !term.hasOperator(
-                                                                        Operator.NOT_EQUAL))
-                                                .count()));
+                                (double)
+                                        Math.min(
+                                                2,
+                                                condition.residual().stream()
+                                                        .filter(
+                                                                term ->
+                                                                        !term.hasOperator(
+                                                                                Operator.NOT_EQUAL))
+                                                        .count()));
         return condition.overlap().isPresent() ? Math.max(left.rowCount, right.rowCount) : count;
     }
 

@@ -110,11 +110,13 @@ final class FilterPushdown {
         if (kind == JoinKind.INNER || kind == JoinKind.SEMI) {
             left.addAll(takeConditions(inside, leftColumns));
             left.addAll(deriveAlternatives(inside, leftColumns));
+            left.addAll(deriveNullChecks(inside, join.left()));
         }
         if (kind != JoinKind.FULL) {
             left.addAll(takeConditions(above, leftColumns));
             right.addAll(takeConditions(inside, rightColumns));
             right.addAll(deriveAlternatives(inside, rightColumns));
+            right.addAll(deriveNullChecks(inside, join.right()));
         }
         return new Plan.Join(
                         kind,
@@ -141,6 +143,12 @@ final class FilterPushdown {
                             join.right(),
                             join.condition())
                     .addColumns(List.of(new Assignment(mark, Literal.createBoolean(isSemi))));
+        } else if (join.kind() == JoinKind.LEFT
+                && join.condition().equals(Literal.TRUE)
+                && join.right() instanceof Plan.Aggregate scalar
+                && scalar.keys().isEmpty()) {
+            // A scalar subquery always has a row.
+            return new Plan.Join(JoinKind.INNER, join.left(), scalar, Literal.TRUE);
         } else if (join.kind() == JoinKind.FULL && Nullability.rejectsNulls(filter, leftColumns)) {
             return new Plan.Join(JoinKind.LEFT, join.left(), join.right(), join.condition());
         } else if ((join.kind() == JoinKind.FULL || join.kind() == JoinKind.LEFT)
@@ -152,6 +160,31 @@ final class FilterPushdown {
                     join.condition());
         }
         return join;
+    }
+
+    /**
+     * Returns the checks that {@code conditions} imply, if they may narrow an outer join in {@code
+     * side}.
+     */
+    private static List<Expression> deriveNullChecks(List<Expression> conditions, Plan side) {
+        Expression condition = Operation.createAnd(conditions);
+        return condition.findColumns().stream()
+                .filter(
+                        column ->
+                                isPaddedByJoin(side, column)
+                                        && Nullability.rejectsNulls(condition, Set.of(column)))
+                .map(Operation::createIsNotNull)
+                .toList();
+    }
+
+    private static boolean isPaddedByJoin(Plan plan, Column column) {
+        if (!(plan instanceof Plan.Join join) || !join.getColumns().contains(column)) {
+            return false;
+        }
+        return join.kind() == JoinKind.FULL
+                || (join.kind() == JoinKind.LEFT && join.right().getColumns().contains(column))
+                || isPaddedByJoin(join.left(), column)
+                || isPaddedByJoin(join.right(), column);
     }
 
     /** From {@code (a1 AND b1) OR (a2 AND b2)}, derives {@code a1 OR a2} for one side. */
