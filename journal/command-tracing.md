@@ -73,6 +73,18 @@ Measured with `spotline run` of the sequencing example on 2 workers of 2 slots, 
 The noise exceeds the effect, so the goal of 2% is neither shown nor refuted; the smallest input probably misses it. The cost is per process: 10 ms for a shell, and 20 to 25 ms for a pipeline of
 bcftools and samtools (medians of 200 alternations).
 
+With branches, the example starts more processes. On an otherwise idle 32-core VM, 4 samples of 100,000 pairs on 12 slots took these compute seconds at commit 91d005bf,
+in the order untraced, traced, traced, untraced:
+
+| The VM's wait for its host | Untraced | Traced | Added |
+| --- | --- | --- | --- |
+| 19.9 s | 219.6, 237.2 | 273.6, 266.7 | 18% |
+| 10.8 s | 221.7, 236.6 | 255.4, 265.4 | 14% |
+| 3.8 s | 234.0, 231.6 | 239.7, 234.7 | 1.9% |
+| 3.1 s | 226.0, 218.3 | 241.8, 231.7 | 6.6% |
+
+The cost follows the host's load. Each stop wakes an idle virtual core twice, and 20 of them were idle.
+
 | Change, for that pipeline | Effect |
 | --- | --- |
 | One `lstat` per path and stop | The handler's time fell from 18 to between 10 and 15 ms. The guess that it dominated was wrong: without any decoding, 24 of 28 ms remain. |

@@ -28,3 +28,17 @@ Commit 82e39c56, measured and time-scaled, one run each, with 17 store machines:
 ## 2. Does a reference of 3 GB reach 48 workers in three times the time for one?
 
 48 copies need 144 GB, so one machine has only [measured 256 MiB](side-files.md), with a result that followed its load. This needs 48 small workers and a store.
+
+Commit dd739cc1, measured on two-core machines with `benchmarks/side-files/ReferenceJob.java`: 11 core-hours. A worker's time is that of its command's start.
+
+| Case | Seconds | ÷ the mean for one worker | Reads from the store |
+| --- | --- | --- | --- |
+| One worker | 21.3, 25.9 | | 1.001 |
+| 48 workers, the median | 49.5, 39.7 | 2.1, 1.7 | 1.001 |
+| The last but three | 54.9, 45.1 | 2.3, 1.9 | |
+| The last | 72.9, 68.0 | **3.1**, 2.9 | |
+| 100 short commands beside 1 MiB | 4.7, 9.3 | | |
+| The same beside 3 GB | 9.2, 7.9 | | |
+
+The same two machines were among the last three in both runs, so they are probably slow, and not the swarm. Their time alone was not measured. No worker was quarantined.
+The short commands alternated, and took as long beside either file once the worker held the large one.
