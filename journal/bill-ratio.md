@@ -103,3 +103,28 @@ instead of 2.5 s. Dividing that time by bytes too would fix both pairs, but by c
 - The error is mostly negative: faults lengthen fetches and tails more than in proportion, and replacements compile their code again.
 - Protection that does not count as copied bytes stays in the estimate, and lowers the ratio.
 - A divisible stage that one key dominates has no modeled tail. Concurrent jobs were not compared with their own failure-free runs.
+
+## Accuracy
+
+The estimate is the slot time of the accepted work, of its verification and of concurrent jobs, plus that work's part of the measured idle time, less the time that
+protection took. Any job's rebuilds and discarded attempts, pauses beyond the worker timeout, waits for a recovery, stalls and time without a leader are not part of it. The job pays the same share of it as of the fleet.
+
+Workers measure the time in which a running task's thread did not compute (`task_running_seconds` less `task_user_cpu_seconds`). Protection's part
+of it is its part of the job's traffic, where stripes that an unprotected run would send too (`relayed_bytes`) are no protection. The result is at most
+2.5 times the measured CPU time of the copies, and at most that time for tasks that mostly wait, as for a `pipe` command.
+
+In 11 simulated nights, the final ratio was between 4.6% below and 3.1% above the ratio to a failure-free run ([method](bill-ratio.md)).
+In two nights with stripes on 100 machines, it was 2.5% and 3.2% too high (measured). In two time-scaled nights on one machine, it was 4.0% and 5.0% too low. Without faults, it was 9% too high for a simulated chain whose workers each write 6 MB/s.
+
+Against measured failure-free runs of jobs of 15 to 60 s, on 1 to 4 workers on one machine, the error was between −5% and +12% (one run each, unless stated):
+
+| Fault | Error |
+| --- | --- |
+| None (7 runs) | −1% to +7% |
+| A store outage of 45 s; 30 s below `--min-workers`; 30 s without a leader | +5%; +3%; 0% |
+| A pause of a worker; the loss of the leader and a worker; rebuilds after 2 of 3 workers are replaced | +5%; +5%; +3% |
+| Losses that are not replaced: 3 of 4 workers; 2 of 3, with fewer records than slots | +8% and +12% (2 runs); +4% |
+| A replacement: with verification; behind another job; before the revocation | +1%; −4%; +4% |
+| The fleet doubles | −5% |
+
+The ratio is too high after unreplaced losses if a divisible stage reads files with fewer records than the fleet had slots.

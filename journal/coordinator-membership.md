@@ -127,3 +127,19 @@ A claim starts with a random id of its disk. Without that, a coordinator that di
 Self-repair now also needs an expired lease. Its 20 s pass at the same time as the existing timer's.
 
 The price is one PUT every 5 s, about $0.09 per day on S3, and 20 s for a single coordinator that lost its disk, which recovered at once before.
+
+## The steps of self-repair
+
+An idle leader commits an empty Raft entry about once a second. A member that has applied no new entry for 3 s is unhealthy, whatever the cause,
+and says so in `GET /health`. While it reaches a majority of the coordinators on their REST ports, and its disk is not full, it takes
+these steps. They lose nothing that was acknowledged.
+
+| Unhealthy for | Condition | Step |
+| --- | --- | --- |
+| 5 s | | It restarts its Raft server. |
+| 15 s | A healthy leader replies. | It has the leader remove its id, discards its storage and joins under a new id. |
+| 20 s | No reachable member was healthy in that time, and the lease has expired. | It runs the [recovery](../docs/operations/coordinators.md#recovery). Concurrent recoveries create one group epoch. |
+
+The times scale with the election timeout. Steps that do not help are repeated, at intervals that double up to 40 s, and up to 160 s
+for a recovery. A member is replaced at once if its storage cannot be opened, lacks acknowledged entries or contradicts the leader's
+state. If a Raft server does not stop within 30 s, the coordinator exits, and its service manager must restart it.

@@ -137,3 +137,27 @@ load the workers' three threads parse tables more slowly than the pacer sends th
 - A follower could keep a replayed scheduler, which would save 0.5 s of CPU time and some compilation.
 - Digests are 200 KB of a location table. Without them, or with tables relayed between workers, a stage would start sooner.
 - `MessageCodec` copies each message through a byte array, which is over 300 MB of garbage per stage.
+
+## Steps and times
+
+Workers and coordinators keep a connection to every coordinator, so a failover needs no new handshake with a worker.
+
+1. If the connection to the leader ends and a new one is refused, the follower with the longest log starts an election at once.
+   A leader that is paused, cut off or without power is replaced after the election timeout.
+2. The new leader compares its state with the decision log, and writes its epoch there.
+3. It invites the workers, which report their partitions and running tasks. Tasks have kept running meanwhile.
+4. It schedules once each worker of the previous leader has registered, exited or timed out. It waits 1.25 worker timeouts for a
+   worker that it has never seen, and longer while registrations keep arriving. If the previous leader had just lost several
+   workers, a tenth of that time without a registration ends the wait. A job fails or is cancelled only after this wait, so that its
+   report has those workers' compute time.
+
+Measured three times each, on a 32-core machine with a load average of 28 to 101 from other work:
+
+| Event | Until scheduling resumes | Method |
+| --- | --- | --- |
+| SIGKILL of the leader | 0.18 to 0.31 s | Process logs of `spotline demo --scale small --workers 6`, from the workers' loss of the leader |
+| The same, with half of the workers | 0.23 to 0.30 s | The same |
+| SIGSTOP of the leader | 1.2 to 2.4 s | The same, from the signal |
+| SIGKILL of the leader of 1,000 protocol-level workers | 1.2 to 1.5 s | `spotline load-test --stages 5 --tasks 9000 --kill-leader-at 3` |
+
+Later in a larger job the workers have more partitions to report, and a failover takes [up to 4.7 s](../docs/reference/scale.md#the-leader-measured).

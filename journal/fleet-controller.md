@@ -125,3 +125,50 @@ The `cfn-lint` command of conda-forge's 1.47.1 and 1.46.0 does not start (no mod
 after an `ImageId` was added to the three instances, because moto ignores their launch template.
 
 A rebalance recommendation drains at once instead of waiting for a replacement, and counts as a loss of its pool. What that gains was not measured.
+
+## Results of the controller
+
+Simulated HashChain with an ideal time of 8,000 s and a deadline of 4 h, on fresh seeds ([method](fleet-controller.md#fresh-seeds)). Under `shortage`,
+on-demand workers are allowed, and the comparison is the Uniform Progress policy. Otherwise it is a fixed fleet.
+
+| Trace | 32 workers, 30 seeds: deadline met, p95 bill | 800 workers, sampled: deadline met, mean bill |
+| --- | --- | --- |
+| `unequal` | 30, −19% | 5 of 5, −19% |
+| `shortage` | 30, −15%; at most 14% above hindsight | 11 of 11, −8% on 6 seeds; at most 10% above hindsight |
+| `peak` | 30, −1.5% | 5 of 5, −1% |
+| `crash` | 30, −1.4% | **16 of 17**, −2.5% without that night |
+
+- To wait for prices, the remaining time counts 1.4 times at a job's start and 1.1 times at its end, plus 12 minutes. To buy on demand, it counts 1.13 to 1.03
+  times, plus 6 minutes. An extrapolated forecast is ignored for the first 5% of the deadline.
+
+Simulated at commit f865769, on the full-size night with the shared store, whose input takes 3,750 s. The deadline is 14,400 s.
+
+```sh
+spotline simulate --store-profile shared --trace peak --seed 1 [--autoscale]
+```
+
+| Night | Wall time, fixed | Autoscaled | Billed worker-seconds, fixed | Autoscaled | Saving |
+| --- | --- | --- | --- | --- | --- |
+| `steady`, seed 1 | 10,167 s | 9,962 s | 8.05 M | 6.30 M | 21.8% |
+| `peak`, seed 1 | 10,380 s | 10,221 s | 7.99 M | 6.27 M | 21.5% |
+| `crash`, seed 1 | 10,921 s | 10,791 s | 8.16 M | 6.53 M | 20.0% |
+| `crash`, seed 2 | 11,099 s | 10,833 s | 8.29 M | 6.50 M | 21.6% |
+| `crash`, seed 3 | 11,046 s | 11,148 s | 8.24 M | 6.74 M | 18.2% |
+
+The fleet falls from 800 to 192 workers after about 930 s, when the first tasks end. Billing the new workers' startup too would lower
+each saving by about 1.3 points.
+
+## Accuracy of the forecast
+
+Only a first run is extrapolated. Each other stage takes the mean of the measured stages of its class, without their waits for the store: large sources, large stages that read a shuffle, large ones that read local files, and small ones. A class without measurements takes 2, 1, 1/4 or 1/32 of a common unit, and a shuffle at least the time in which one core per worker fetches and copies it. A combiner is expected to leave little data, unless earlier ones of the job did not.
+
+| Extrapolated forecast ÷ actual wall time, at this share of the job | 10% | 20% | 50% | 70% | 90% |
+| --- | --- | --- | --- | --- | --- |
+| HashChain with an ideal time of 8,000 s, `crash` | 0.76 to 0.81 | 0.80 to 0.86 | 0.90 to 0.98 | 0.93 to 1.08 | 1.01 to 1.02 |
+| The nightly pipeline at 30 TB, `crash` | up to 0.65 | 0.61 to 0.67 | 0.58 to 0.61 | 0.72 to 0.73 | 0.92 to 0.93 |
+| The same with an ideal time of 8,000 s | 0.91 to 1.00 | 0.67 to 0.98 | 1.25 to 1.33 | 1.20 to 1.56 | 0.93 to 1.01 |
+| The nightly pipeline on 100 workers, `crash` | 0.43 to 0.61 | 0.56 to 0.87 | 0.93 to 1.49 | 1.15 to 1.41 | 1.06 to 1.13 |
+| The nightly pipeline on 24 workers, without faults | 1.00 | 0.81 | 0.97 | 1.32 | 1.10 |
+
+These are simulated, with 10 to 32 seeds in each range. The upload of the output is not forecast before it starts. So a pipeline's first run can
+warn wrongly, or late.

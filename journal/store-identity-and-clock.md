@@ -43,3 +43,7 @@ leader had been paused, then led with a clock that was 9 s behind (seed 11505 of
 
 A leader without unfinished jobs returns to its system clock, so that an error does not persist. A system clock that is stepped
 forward while the whole group is down cannot be told from a longer outage.
+
+## The cluster's clock
+
+While jobs are unfinished or retain data, a new leader continues its predecessor's clock, which every Raft entry carries. A system clock measures only the time for which its coordinator was down. A follower needs 1 to 2 s of entries to correct a clock that is ahead. If it leads before that, the store's clock corrects it to within 1 s, unless its monotonic clock shows that it is not ahead. After a reboot or a recovery, a backward step of the store's clock therefore removes downtime from wall times. Retained data expires only once the system clock or the length of the leader's tenure confirms the cluster's clock.
