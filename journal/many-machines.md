@@ -42,3 +42,8 @@ Commit dd739cc1, measured on two-core machines with `benchmarks/side-files/Refer
 
 The same two machines were among the last three in both runs, so they are probably slow, and not the swarm. Their time alone was not measured. No worker was quarantined.
 The short commands alternated, and took as long beside either file once the worker held the large one.
+
+## 3. Does the single protection model hold on 400 workers?
+
+It was chosen in the simulator, whose cost of traffic was fitted to 0.4.0. The bill was missed only on 400 workers, where stages are striped, each worker has hundreds of peers,
+and 467 GB were copied. One machine has the memory for 100 emulated workers, and 100 real ones use another layout. So this needs 400, without faults and under `crash` with an unused seed.
