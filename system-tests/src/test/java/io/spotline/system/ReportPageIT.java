@@ -40,7 +40,7 @@ class ReportPageIT {
                workers: [{worker_id: "cc", address: "host:1", pool: "MARKUP", verdict_count: 1, verdict: "MARKUP"}]},
              decisions: [
                {time_seconds: 31, kind: "checkpoint", stage_indexes: [1], description: "save a checkpoint of stage 1 (MARKUP)",
-                inputs: {protected_work_seconds: 30, interval_seconds: 20, bursts_per_hour: 2,
+                inputs: {protected_work_seconds: 30, bursts_per_hour: 2,
                          unannounced_revocations_per_worker_hour: 0.1, announced_revocations_per_worker_hour: 0.2}},
                {time_seconds: 50, kind: "fleet", description: "wait out a price spike"}],
              timeline: [
@@ -113,7 +113,7 @@ class ReportPageIT {
                         "Save a checkpoint of stage 1 ("
                                 + MARKUP
                                 + "), because a loss would repeat 30.0 s of work,"
-                                + " and at 0.3 revocations per worker-hour and 2 bursts per hour a checkpoint is due after 20.0 s of work.");
+                                + " at 0.3 revocations per worker-hour and 2 bursts per hour.");
         browser.clickElement("#stages [data-index='0']");
         assertThat(browser.getVisibleText("#stage-details")).contains("Reused: " + MARKUP);
         assertThat(browser.getTexts("b")).isEmpty();

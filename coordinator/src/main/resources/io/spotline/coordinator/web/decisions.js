@@ -10,10 +10,7 @@ function explainCheckpoint({ description, inputs }) {
   if (description.startsWith("suspend")) {
     return `; the rest of the upload would take ${formatDuration(inputs.upload_seconds)} to protect ${work} of work`;
   }
-  return (
-    `, because a loss would repeat ${work} of work, and at ${formatRevocationRates(inputs)} ` +
-    `a checkpoint is due after ${formatDuration(inputs.interval_seconds)} of work`
-  );
+  return `, because a loss would repeat ${work} of work, at ${formatRevocationRates(inputs)}`;
 }
 
 function explainCopies({ inputs, expected_gain_seconds: gainSeconds }) {
@@ -22,9 +19,7 @@ function explainCopies({ inputs, expected_gain_seconds: gainSeconds }) {
     const gain = gainSeconds >= 0.001 ? `, of which this saves ${formatDuration(gainSeconds)}` : "";
     return `, because losses would otherwise cost an expected ${loss}${gain}`;
   }
-  return inputs.timely_copy_count < 2
-    ? ", because the network cannot finish a copy in time"
-    : `, because losses cost an expected ${loss}, and a copy, at ${formatDuration(inputs.seconds_per_copy)}, does not pay or does not fit on the disks`;
+  return `, because losses cost an expected ${loss}, and a copy, at ${formatDuration(inputs.seconds_per_copy)}, does not pay or does not fit on the disks`;
 }
 
 function explainStoreCopies({ inputs }) {
@@ -32,11 +27,9 @@ function explainStoreCopies({ inputs }) {
 }
 
 function explainLayout({ inputs }) {
-  const cost =
-    inputs.extra_cpu_seconds > 0
-      ? `for ${formatPercentage(inputs.extra_cpu_seconds, inputs.stage_cpu_seconds)} more CPU time`
-      : "at no extra CPU time";
-  return `, so that readers need not wait for a lost or slow one of ${formatCountedNoun(inputs.worker_count, "worker")}, ${cost}`;
+  return inputs.saved_request_count > 0
+    ? `, because that saves its readers ${formatCountedNoun(Math.round(inputs.saved_request_count), "request")}`
+    : ", because parity survives a burst with fewer bytes than copies";
 }
 
 function explainFleetPlan({ inputs }) {

@@ -11,7 +11,6 @@ import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.model.CheckpointState;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Partition;
-import io.spotline.scheduler.model.StageGrid;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.Locale;
@@ -112,8 +111,7 @@ public final class JobReports {
                         .setRunCount(stage.hasRunPartitions() ? stage.partitions.size() : 0)
                         .setStripeCount(stage.copies.stripeCount)
                         .setParityCount(
-                                StageGrid.countParityShards(
-                                        stage, stage.copies.stripeCount, stage.copies.chosenCount))
+                                stage.copies.stripeCount == 0 ? 0 : stage.copies.chosenParityCount)
                         .setRunningTaskCount(stage.attempts.size())
                         .setRebuiltTaskCount(stage.counters.rebuiltCount)
                         .setRestoredTaskCount(stage.counters.restoredCount)

@@ -9,7 +9,7 @@ import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.WorkerState;
-import io.spotline.scheduler.protection.CopyPolicy;
+import io.spotline.scheduler.protection.ProtectionReconciler;
 import java.util.List;
 import java.util.Map;
 
@@ -70,7 +70,7 @@ final class RecordApplier {
             case STAGE_RESOLVED -> {
                 components.progress.applyResolution(
                         job, record.getStageResolved(), record.getTimeMicros());
-                components.layouts.addStage(
+                components.planner.addStage(
                         job.stages.get(record.getStageResolved().getStageIndex()));
             }
             case STAGE_COMPLETED -> {
@@ -110,7 +110,7 @@ final class RecordApplier {
             case HISTORY -> {
                 if (!takeover.hasStarted()) {
                     job.history.mergeFrom(record.getHistory());
-                    CopyPolicy.inheritChoices(job, record.getHistory());
+                    ProtectionReconciler.inheritChoices(job, record.getHistory());
                 }
             }
             case BRANCH_FAILED ->
@@ -146,7 +146,7 @@ final class RecordApplier {
                 .fleet
                 .getWorkers()
                 .forEach(worker -> outbox.getMessage(worker).addStartedJobs(start));
-        components.planner.requestEvaluation();
+
         if (takeover.hasStarted()) {
             components.updateStall(job);
         }

@@ -48,9 +48,9 @@ import io.spotline.scheduler.progress.InventoryQueue;
 import io.spotline.scheduler.progress.JobProgress;
 import io.spotline.scheduler.progress.PartRebuilder;
 import io.spotline.scheduler.progress.PartitionCatalog;
-import io.spotline.scheduler.protection.LayoutPolicy;
 import io.spotline.scheduler.protection.PiecePolicy;
 import io.spotline.scheduler.protection.ProtectionPlanner;
+import io.spotline.scheduler.protection.ProtectionReconciler;
 import io.spotline.scheduler.protection.StoreCopyPolicy;
 import io.spotline.scheduler.reuse.BranchCacher;
 import io.spotline.scheduler.reuse.RetainedJobs;
@@ -90,7 +90,7 @@ final class SchedulerComponents {
     final Replicator replicator;
     final ShardRepairer shardRepairer;
     final ShardAdoption shardAdoption;
-    final LayoutPolicy layouts;
+
     final CheckpointTransfers checkpoints;
     final StoreCopier storeCopier;
     final InheritedStoreCopies inheritedCopies;
@@ -155,7 +155,6 @@ final class SchedulerComponents {
         GridPlacement gridPlacement = new GridPlacement(fleet, outbox);
         shardRepairer = new ShardRepairer(fleet, shards, gridPlacement, replicator, outbox);
         shardAdoption = new ShardAdoption(jobsById, shards, gridPlacement);
-        layouts = new LayoutPolicy(fleet, copyCosts, accountant, shardRepairer, outbox);
 
         progress = new JobProgress(lineage, ledger, outbox);
         PartitionCatalog catalog =
@@ -191,7 +190,13 @@ final class SchedulerComponents {
         reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, shards, outbox);
         planner =
                 new ProtectionPlanner(
-                        fleet, estimator, bandwidth, copyCosts, replicator, checkpoints, outbox);
+                        fleet,
+                        estimator,
+                        bandwidth,
+                        copyCosts,
+                        accountant,
+                        new ProtectionReconciler(fleet, replicator, shardRepairer, checkpoints),
+                        outbox);
 
         storeCopyPolicy = new StoreCopyPolicy(fleet, planner, bandwidth, outbox);
         health = new HealthMonitor(jobsById.values(), fleet, ledger, outbox);
@@ -286,6 +291,7 @@ final class SchedulerComponents {
                         reuser,
                         cacher,
                         ledger,
+                        planner,
                         health);
     }
 

@@ -62,7 +62,7 @@ final class SchedulingPass {
 
     /** Chooses the layout, copies, parity and checkpoint of each stage. */
     private void planProtection(List<JobRun> activeJobs) {
-        components.layouts.chooseLayouts();
+
         components.planner.evaluateIfDue(activeJobs);
         components.divisions.updateDivisions();
     }

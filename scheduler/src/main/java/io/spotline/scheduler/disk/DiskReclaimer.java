@@ -287,7 +287,8 @@ public final class DiskReclaimer {
                         .filter(isEvictable)
                         .sorted(
                                 Comparator.<Partition>comparingDouble(
-                                                partition -> partition.stage.risk.burstReadRate)
+                                                partition ->
+                                                        partition.stage.risk.burst.exposureSeconds)
                                         .thenComparingInt(partition -> partition.stage.index))
                         .toList();
         for (Partition partition : candidates) {

@@ -8,7 +8,7 @@ import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.Task;
 import io.spotline.scheduler.model.WorkerState;
-import io.spotline.scheduler.protection.CheckpointPolicy;
+import io.spotline.scheduler.protection.ProtectionReconciler;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -144,7 +144,7 @@ public final class TaskDispatcher implements JobListener {
                 }
                 boolean isReady =
                         !current.inputEdges.blocksAllTasks()
-                                && !CheckpointPolicy.isWaitingForCheckpoint(current);
+                                && !ProtectionReconciler.isWaitingForCheckpoint(current);
                 if (isReady && current.localityDelay.isActive(outbox.getNowMicros())) {
                     if (leaseLocalTask(current)) {
                         runnableCount--;

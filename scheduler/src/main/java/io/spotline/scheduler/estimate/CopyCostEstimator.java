@@ -23,6 +23,9 @@ public final class CopyCostEstimator {
 
     private static final double WINDOW_BUSY_SECONDS_PER_WORKER = 30;
 
+    /** The time of a smaller copy is mostly latency. */
+    private static final long MIN_THROUGHPUT_SAMPLE_BYTES = 1 << 20;
+
     /**
      * The CPU time of a copy, at both ends together, is the sum of a part per byte and per file.
      *
@@ -73,6 +76,9 @@ public final class CopyCostEstimator {
 
     /** Counts a copy whose destination has been receiving for {@code busyMicros} since its last. */
     public void addCopy(long byteCount, long busyMicros) {
+        if (byteCount < MIN_THROUGHPUT_SAMPLE_BYTES) {
+            return;
+        }
         bytesPerBusySecond.addSample(
                 (double) byteCount,
                 busyMicros / 1e6,

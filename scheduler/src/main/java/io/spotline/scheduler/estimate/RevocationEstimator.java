@@ -56,7 +56,8 @@ public final class RevocationEstimator {
     /** The number of a pool's own losses that weigh as much as the fleet's rate. */
     private static final double FLEET_RATE_WEIGHT = 5;
 
-    private record Loss(long timeMicros, long workerId, String pool, boolean isAnnounced) {}
+    private record Loss(
+            long timeMicros, long workerId, String pool, boolean isAnnounced, int survivorCount) {}
 
     private final Map<String, PoolStatistics.Builder> statisticsByPool = new TreeMap<>();
     private final RevocationStatistics.Builder totals = RevocationStatistics.newBuilder();
@@ -122,7 +123,8 @@ public final class RevocationEstimator {
 
     /** {@code isAnnounced} means that a notice came early enough to move the data in use. */
     public void recordLoss(long nowMicros, long workerId, String pool, boolean isAnnounced) {
-        unclassifiedLosses.add(new Loss(nowMicros, workerId, pool, isAnnounced));
+        unclassifiedLosses.add(
+                new Loss(nowMicros, workerId, pool, isAnnounced, fleet.getWorkerCount()));
     }
 
     /** Forgets the loss of a worker that has registered again. */
@@ -245,7 +247,13 @@ public final class RevocationEstimator {
         } else {
             totals.setUnannouncedBurstCount(totals.getUnannouncedBurstCount() + 1);
         }
-        totals.setBurstShareSum(totals.getBurstShareSum() + computeFleetFraction(lossCount));
+        // Replacements may have arrived by now.
+        int survivorCount =
+                unclassifiedLosses.stream()
+                        .mapToInt(Loss::survivorCount)
+                        .reduce(fleet.getWorkerCount(), Math::min);
+        totals.setBurstShareSum(
+                totals.getBurstShareSum() + (double) lossCount / (lossCount + survivorCount));
         unclassifiedLosses.clear();
     }
 

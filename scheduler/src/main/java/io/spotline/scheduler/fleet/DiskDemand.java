@@ -3,7 +3,6 @@ package io.spotline.scheduler.fleet;
 import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.StageRun;
-import io.spotline.scheduler.protection.CopyPolicy;
 import java.util.Collection;
 
 /** The number of workers that a smaller fleet needs for its data. */
@@ -11,7 +10,7 @@ final class DiskDemand {
     /** A smaller fleet holds at most this many copies of its input; see journal/fleet-sizing.md. */
     static final int MAX_COPY_COUNT = 4;
 
-    /** The disk fraction within which {@link CopyPolicy} keeps a stage's copy count. */
+    /** The disk fraction within which the protection policy keeps a stage's copy count. */
     private static final double MAX_DISK_FRACTION = 0.3;
 
     /** Leaves room below the 60% at which workers refuse copies of older stages. */
@@ -28,8 +27,7 @@ final class DiskDemand {
                         .mapToDouble(
                                 stage ->
                                         stage.results.estimateStoredBytes()
-                                                * stage.copies.countStoredCopies(
-                                                        Math.max(1, stage.copies.targetCount)))
+                                                * stage.copies.computeStoredFactor())
                         .sum();
         return (int)
                 Math.ceil(
@@ -39,7 +37,7 @@ final class DiskDemand {
     }
 
     static int getCopyCount(StageRun stage) {
-        return Math.clamp(stage.copies.targetCount, 1, MAX_COPY_COUNT);
+        return Math.clamp(Math.round(stage.copies.computeStoredFactor()), 1, MAX_COPY_COUNT);
     }
 
     /** Returns 0 for an empty fleet, whose disk size is unknown. */

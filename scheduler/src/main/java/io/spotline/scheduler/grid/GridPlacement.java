@@ -72,7 +72,8 @@ public final class GridPlacement {
     /** Returns the column count for a new stage, after a change of shape if the fleet needs one. */
     int prepareGrid() {
         int workerCount = fleet.getWorkersByLoad().size();
-        if (workerCount < MIN_OCCUPANCY * positions.length
+        if (positions.length == 0
+                || workerCount < MIN_OCCUPANCY * positions.length
                 || workerCount > MAX_OCCUPANCY * positions.length) {
             int newColumnCount = chooseColumnCount(workerCount);
             changeShape(Math.max(1, workerCount / newColumnCount), newColumnCount);

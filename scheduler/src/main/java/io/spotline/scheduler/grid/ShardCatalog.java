@@ -150,10 +150,10 @@ public final class ShardCatalog {
     }
 
     Codeword createCodeword(Partition file, GridRow row) {
-        if (file.stage.copies.isStripedWithoutProtection) {
-            JobReport.Builder counters = file.stage.job.counters;
-            counters.setRelayedBytes(counters.getRelayedBytes() + (double) file.storedBytes);
-        }
+        JobReport.Builder counters = file.stage.job.counters;
+        counters.setRelayedBytes(
+                counters.getRelayedBytes()
+                        + file.stage.copies.repaidStripeFraction * (double) file.storedBytes);
         Codeword codeword = new Codeword(row, file.storedBytes);
         adoptCodeword(file, codeword);
         return codeword;

@@ -50,9 +50,6 @@ public final class ShardRepairer implements JobListener {
     private static final long RETRY_INTERVAL_MICROS = 500_000;
     private static final long WIDE_PARITY_DELAY_MICROS = 1_500_000;
 
-    /** A stage that runs for longer gets its parity for bursts before it completes. */
-    private static final long MAX_PARITY_DELAY_MICROS = 60_000_000;
-
     /**
      * While this fraction of a stage in use waits for decoders, and for a delay after that, the
      * survivors of a burst repair only what tasks wait for.
@@ -72,6 +69,9 @@ public final class ShardRepairer implements JobListener {
 
     /** The shard count for which each grid's relays and files were last examined. */
     private final Map<StageGrid, Integer> shardCountsByGrid = new HashMap<>();
+
+    /** The time of each running stage's latest batch of parity. */
+    private final Map<StageGrid, Long> batchMicrosByGrid = new HashMap<>();
 
     private final Set<Partition> deferredFiles = new LinkedHashSet<>();
     private final DecodingQueue decodingQueue = new DecodingQueue();
@@ -109,6 +109,7 @@ public final class ShardRepairer implements JobListener {
             nextRetryMicros = outbox.getNowMicros() + RETRY_INTERVAL_MICROS;
             mayHaveVacancy = true;
             shardCountsByGrid.keySet().retainAll(changedFilesByGrid.keySet());
+            batchMicrosByGrid.keySet().retainAll(changedFilesByGrid.keySet());
             retryDeferredFiles();
         }
         if (mayHaveVacancy && !changedFilesByGrid.isEmpty()) {
@@ -117,6 +118,9 @@ public final class ShardRepairer implements JobListener {
         for (Map.Entry<StageGrid, Set<Partition>> entry : changedFilesByGrid.entrySet()) {
             StageGrid grid = entry.getKey();
             int shardCount = chooseShardCount(grid);
+            if (shardCount > grid.countBaseShards()) {
+                batchMicrosByGrid.put(grid, outbox.getNowMicros());
+            }
             Integer previousCount = shardCountsByGrid.put(grid, shardCount);
             boolean isWider = shardCount > (previousCount == null ? 0 : previousCount);
             if (isWider && previousCount != null && previousCount == 0) {
@@ -156,14 +160,21 @@ public final class ShardRepairer implements JobListener {
                         || isInUse(stage)
                         || stage.checkpoint.state == CheckpointState.PENDING
                         || !stage.attempts.isEmpty();
-        // Each holder sends the parity for bursts in one batch, after the readers' first fetches.
-        long wideMicros = stage.progress.startMicros + MAX_PARITY_DELAY_MICROS;
-        if (stage.isCompleted()) {
-            wideMicros = Math.min(wideMicros, stage.progress.endMicros + WIDE_PARITY_DELAY_MICROS);
+        if (!isRepaired || stage.job.isEnding) {
+            return 0;
         }
-        boolean isWide = outbox.getNowMicros() >= Math.max(wideMicros, backgroundRepairMicros);
-        int copyCount = isWide ? stage.copies.targetCount : StageGrid.BASE_COPY_COUNT;
-        return isRepaired && !stage.job.isEnding ? grid.countShards(copyCount) : 0;
+        return isParityDue(grid) ? grid.countTargetShards() : grid.countBaseShards();
+    }
+
+    /** Holders send the parity for bursts in batches, and not during the readers' first fetches. */
+    private boolean isParityDue(StageGrid grid) {
+        StageRun stage = grid.stage;
+        long dueMicros =
+                stage.isCompleted()
+                        ? stage.progress.endMicros + (grid.isShuffle ? WIDE_PARITY_DELAY_MICROS : 0)
+                        : batchMicrosByGrid.getOrDefault(grid, stage.progress.startMicros)
+                                + stage.copies.parityIntervalMicros;
+        return outbox.getNowMicros() >= Math.max(dueMicros, backgroundRepairMicros);
     }
 
     private static boolean isInUse(StageRun stage) {
@@ -244,10 +255,10 @@ public final class ShardRepairer implements JobListener {
             return;
         }
         // Stripes that readers wait for go first, without the parity for bursts.
-        boolean isUrgent = isInUse && shardIndexes.nextSetBit(0) < grid.columnCount;
+        boolean isUrgent =
+                isInUse && grid.isShuffle && shardIndexes.nextSetBit(0) < grid.columnCount;
         if (isUrgent) {
-            shardIndexes.clear(
-                    grid.countShards(StageGrid.BASE_COPY_COUNT), GridColumns.MAX_SHARD_COUNT);
+            shardIndexes.clear(grid.countBaseShards(), GridColumns.MAX_SHARD_COUNT);
         }
         codeword.startSend(holder, shardIndexes);
         ordersByKey

@@ -108,11 +108,8 @@ public final class Attempts {
             spec.setRunRange(task.range);
         }
         StageGrid grid = stage.copies.grid;
-        if (grid != null && (attempt.publishesRuns || attempt.isHead())) {
-            spec.setRelays(
-                    grid.findRow(worker)
-                            .describeRelays(
-                                    grid.countShards(StageGrid.BASE_COPY_COUNT), _ -> true));
+        if (grid != null && grid.isShuffle && (attempt.publishesRuns || attempt.isHead())) {
+            spec.setRelays(grid.findRow(worker).describeRelays(grid.countBaseShards(), _ -> true));
         }
         if (attempt.isPartial() || spec.hasRunRange()) {
             spec.setRange(gap.range());

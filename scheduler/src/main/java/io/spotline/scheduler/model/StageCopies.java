@@ -4,16 +4,24 @@ import org.jspecify.annotations.Nullable;
 
 /** How many workers should hold, and do hold, the partitions of one stage. */
 public final class StageCopies {
-    /**
-     * The number of workers without a notice that should hold each partition; 0 to only keep. For a
-     * striped stage it selects the parity instead; see {@link StageGrid#countParityShards}.
-     */
+    /** The number of workers without a notice that should hold each partition; 0 to only keep. */
     public int targetCount;
 
     /** The count that the policy chose while the stage was in the frontier; 0 before that. */
     public int chosenCount;
 
-    /** The limit of {@link #chosenCount}, lowered while a small fleet has to hold the stage. */
+    /** The number of parity shards that each file of a striped stage should have. */
+    public int parityCount;
+
+    /** Likewise, while the stage was in the frontier. */
+    public int chosenParityCount;
+
+    /** The time between the batches in which a running stage's files get their further parity. */
+    public long parityIntervalMicros;
+
+    /**
+     * The limit of {@link #computeStoredFactor}, lowered while a small fleet has to hold the stage.
+     */
     public int maxCount = Integer.MAX_VALUE;
 
     /** Whether the repair of one worker's partitions would take too long from a single source. */
@@ -28,8 +36,10 @@ public final class StageCopies {
     /** The column count of the latest {@link #grid}, for reports. */
     public int stripeCount;
 
-    /** Whether data stripes save more in requests than they cost, so that any run sends them. */
-    public boolean isStripedWithoutProtection;
+    /**
+     * The fraction of the data stripes' cost that saved requests repay. At 1, any run sends them.
+     */
+    public double repaidStripeFraction;
 
     /** The time between the runs of one attempt; 0 if it writes one. */
     public long runIntervalMicros;
@@ -43,11 +53,11 @@ public final class StageCopies {
         return grid == null ? targetCount : Math.min(lacksShards ? 2 : 1, targetCount);
     }
 
-    /** Returns the multiple of the stage's size that {@code copyCount} stores. */
-    public double countStoredCopies(int copyCount) {
+    /** Returns the bytes that workers should hold, as a multiple of the stage's size. */
+    public double computeStoredFactor() {
         return grid == null
-                ? copyCount
-                : 1 + (double) grid.countShards(copyCount) / grid.columnCount;
+                ? Math.max(1, targetCount)
+                : 1 + (double) grid.countTargetShards() / grid.columnCount;
     }
 
     /** Returns whether {@code copyCount} exceeds the previous target, so that copies are due. */

@@ -10,11 +10,12 @@ import java.util.Set;
  * The relays of one striped stage. Its columns are fixed, and rows are added as the fleet grows.
  */
 public final class StageGrid {
-    /** The copy count that corresponds to the parity which every file gets with its stripes. */
-    public static final int BASE_COPY_COUNT = 2;
-
     public final StageRun stage;
     public final int columnCount;
+
+    /** Whether consumers read the data shards. Otherwise the shards only protect the files. */
+    public final boolean isShuffle;
+
     public final List<GridRow> rows = new ArrayList<>();
 
     /** The workers whose disks have been too full for this stage's shards. Never iterated. */
@@ -26,6 +27,7 @@ public final class StageGrid {
     public StageGrid(StageRun stage, int columnCount) {
         this.stage = stage;
         this.columnCount = columnCount;
+        isShuffle = stage.outputEdges.stream().anyMatch(Edge::isShuffle);
     }
 
     /** Returns row {@code rowIndex}, and adds the rows up to it if needed. */
@@ -52,35 +54,26 @@ public final class StageGrid {
                         .count();
     }
 
-    /** Each further copy in the policy's {@code copyCount} adds half of the data as parity. */
-    public int countParityShards(int copyCount) {
-        return countParityShards(stage, columnCount, copyCount);
-    }
-
-    public static int countParityShards(StageRun stage, int columnCount, int copyCount) {
-        return columnCount > 0 && stage.job.policy.makesCopies()
-                ? Math.clamp(
-                        (long) (copyCount - BASE_COPY_COUNT) * columnCount / 2,
-                        countBaseParityShards(columnCount),
-                        GridColumns.MAX_SHARD_COUNT - columnCount)
-                : 0;
-    }
-
     /** Two shards can be missing when a file is reported, and more are lost before their repair. */
     public static int countBaseParityShards(int columnCount) {
         return Math.min(4, 2 + columnCount / 8);
     }
 
-    public int countShards(int copyCount) {
-        return columnCount + countParityShards(copyCount);
+    /** Returns the number of shards that a file has before its result counts. */
+    public int countBaseShards() {
+        return columnCount
+                + (stage.job.policy.makesCopies() ? countBaseParityShards(columnCount) : 0);
     }
 
-    /** Returns the copy count that corresponds to the shards that exist. */
-    public int estimateCopyCount() {
-        double parityCount = (double) storedShardCount / stage.partitions.size() - columnCount;
-        return parityCount < 0
-                ? 1
-                : BASE_COPY_COUNT + (int) Math.round(2 * parityCount / columnCount);
+    public int countTargetShards() {
+        return Math.clamp(
+                columnCount + stage.copies.parityCount,
+                countBaseShards(),
+                GridColumns.MAX_SHARD_COUNT);
+    }
+
+    public long getStoredShardCount() {
+        return storedShardCount;
     }
 
     void addStoredShards(int change) {

@@ -56,7 +56,7 @@ public final class StoreCopyPolicy {
         double exposureSeconds = estimateExposureSeconds(file, slotCount);
         double lossSeconds =
                 Math.min(1, rates.burstRate() * exposureSeconds)
-                        * PolicyParameters.DEFAULT.totalLossFraction()
+                        * LossModel.TOTAL_LOSS_FRACTION
                         * workSeconds;
         double costSeconds =
                 CostModel.UPLOAD_CPU_SECONDS_PER_FILE

@@ -1,2 +1,5 @@
-/** The choice of copy counts and checkpoints. */
+/**
+ * The choice of each stage's layout, copies, parity and checkpoint; see
+ * docs/internals/cost-model.md.
+ */
 package io.spotline.scheduler.protection;

@@ -11,7 +11,7 @@ import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.Task;
 import io.spotline.scheduler.model.WorkerState;
-import io.spotline.scheduler.protection.CheckpointPolicy;
+import io.spotline.scheduler.protection.ProtectionReconciler;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -90,7 +90,7 @@ public final class RangeAssigner {
                 && !stage.inputEdges.blocksAllTasks()
                 && !stage.isSuspended()
                 && !stage.job.deferral.isDeferred(stage)
-                && !CheckpointPolicy.isWaitingForCheckpoint(stage);
+                && !ProtectionReconciler.isWaitingForCheckpoint(stage);
     }
 
     /** Returns each worker once per idle slot, by column. */

@@ -45,7 +45,8 @@ class GridTest {
 
     private record Decoding(long workerId, Transfer transfer) {}
 
-    private final ScriptedCluster cluster = new ScriptedCluster();
+    private ScriptedCluster cluster;
+    private long computeMicros = 1000;
     private List<Lease> producers;
 
     /** The producer whose file a test observes. */
@@ -53,6 +54,7 @@ class GridTest {
 
     @BeforeEach
     void completeStripedStage() {
+        cluster = new ScriptedCluster();
         LongStream.rangeClosed(1, WORKER_COUNT)
                 .forEach(
                         workerId ->
@@ -76,13 +78,19 @@ class GridTest {
         }
     }
 
-    private static PartitionInfo describeFile(PartitionKey key) {
+    /** Starts again with a stage whose work is worth parity against bursts. */
+    private void completeExpensiveStage() {
+        computeMicros = 200_000;
+        completeStripedStage();
+    }
+
+    private PartitionInfo describeFile(PartitionKey key) {
         return PartitionInfo.newBuilder()
                 .setKey(key)
                 .setDigest(DIGEST)
                 .setRawBytes(1000)
                 .setStoredBytes(1000)
-                .setComputeMicros(1000)
+                .setComputeMicros(computeMicros)
                 .build();
     }
 
@@ -326,6 +334,7 @@ class GridTest {
 
     @Test
     void widensTheCodeInTheBackgroundToTheParityCountOfThePolicy() {
+        completeExpensiveStage();
         assertThat(listOrders(producer.workerId())).isEmpty();
         cluster.advanceTime(2_000_000);
         int parityCount = cluster.createReport().getStages(0).getParityCount();
@@ -441,6 +450,7 @@ class GridTest {
 
     @Test
     void newLeaderReportsTheCodeOfAStageWithoutShards() {
+        completeExpensiveStage();
         cluster.advanceTime(2_000_000);
         StageReport expected = cluster.createReport().getStages(0);
 

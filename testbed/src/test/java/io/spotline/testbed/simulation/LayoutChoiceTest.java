@@ -9,11 +9,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LayoutChoiceTest {
     /**
-     * The source's first results precede all traffic. Its stripes cost 3% of its work at 2 s per
-     * GB.
+     * The source's first results precede all traffic. One copy costs 0.2% of its work at 2 s per
+     * GB, and 20% at 200 s.
      */
     @ParameterizedTest
-    @CsvSource({"2e-9, true", "20e-9, false"})
+    @CsvSource({"2e-9, true", "200e-9, false"})
     void stripesASourceOnlyIfTheMeasuredNetworkIsCheap(
             double cpuSecondsPerByte, boolean expectsStripes) {
         NetworkProfile network =
@@ -21,8 +21,8 @@ class LayoutChoiceTest {
         Scenario baseline =
                 Scenario.createBaseline(
                         new JobProfile(
-                                "source", ShuffleChains.createStages(2, 192, 0, 4e9, 400, 0.05)),
-                        new FleetProfile(48, 1, 100e9, network, 0, 0),
+                                "source", ShuffleChains.createStages(2, 192, 0, 4e9, 2000, 0.05)),
+                        new FleetProfile(96, 1, 100e9, network, 0, 0),
                         StoreProfile.SPLIT,
                         ControlProfile.FULL_SIZE,
                         3600);

@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A chain of stages, which starts after a long calm period and then keeps losing all workers. */
 class RepeatedFleetLossTest {
@@ -30,7 +29,6 @@ class RepeatedFleetLossTest {
     }
 
     @Test
-    @ExpectedToFail("Copies, which no loss of all workers spares, take the time of the rebuild.")
     void finishesIfAStageFitsBetweenLossesOnlyWithoutItsCopies() {
         assertCompletes(150, 20e9);
     }

@@ -1,0 +1,176 @@
+package io.spotline.scheduler.protection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.StageLayout;
+import io.spotline.scheduler.estimate.CopyCostEstimator.CopyCost;
+import io.spotline.scheduler.estimate.RevocationRates;
+import io.spotline.scheduler.model.CheckpointState;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.StageRun;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The job is a chain of three stages. The first two have 500 tasks of 4 s that write 2 MB each, so
+ * each has 1 GB, and 20 s of work for the fleet's 100 slots.
+ */
+class ProtectionPolicyTest {
+    private static final RevocationRates CALM = new RevocationRates(1e-9, 0, 1e-9, 0.5);
+    private static final RevocationRates STEADY = new RevocationRates(0.0005, 0, 1e-9, 0.5);
+    private static final RevocationRates BURSTY = new RevocationRates(0.002, 0, 0.005, 0.5);
+
+    private JobRun job = createJob(InputKind.INPUT_KIND_NARROW);
+    private RevocationRates rates = BURSTY;
+    private int workerCount = 100;
+    private double totalLossRate;
+    private double bytesPerWorkerSecond = Double.POSITIVE_INFINITY;
+    private double diskBudgetBytes = 1e12;
+    private double storeBytesPerSecond = 200e6;
+
+    @Test
+    void dividesCpuCostsAmongTheSlots() {
+        StageCosts costs = assessSecondStage();
+
+        assertThat(costs.workSeconds).isCloseTo(20, withinPercentage(0.001));
+        // 20 s for the bytes and 0.5 s for the files
+        assertThat(costs.priceCopy()).isCloseTo(0.205, withinPercentage(0.001));
+        // 2 s to sign, 10 s to send and 2 s for the files
+        assertThat(costs.priceCheckpoint()).isCloseTo(0.14, withinPercentage(0.001));
+    }
+
+    @Test
+    void protectsNothingWithoutRisk() {
+        rates = CALM;
+
+        assertThat(ProtectionPolicy.chooseProtection(assessSecondStage(), true))
+                .isEqualTo(Protection.createCopies(1));
+    }
+
+    @Test
+    void keepsTwoCopiesAgainstSingleLosses() {
+        rates = STEADY;
+
+        assertThat(chooseOnWorkers()).isEqualTo(Protection.createCopies(2));
+    }
+
+    @Test
+    void codesAStageWithNarrowReadersAgainstBursts() {
+        Protection protection = chooseOnWorkers();
+
+        assertThat(protection.columnCount()).isEqualTo(10);
+        assertThat(protection.parityCount()).isBetween(15, 30);
+    }
+
+    @Test
+    void keepsWholeCopiesAgainstBurstsOnASmallFleet() {
+        workerCount = 10;
+
+        assertThat(chooseOnWorkers().copyCount()).isBetween(4, 6);
+    }
+
+    @Test
+    void stripesAShuffle() {
+        job = createJob(InputKind.INPUT_KIND_SHUFFLE);
+
+        assertThat(chooseOnWorkers().isCoded()).isTrue();
+    }
+
+    @Test
+    void staysWithinTheDiskBudget() {
+        workerCount = 10;
+        // 15% of it holds three copies.
+        diskBudgetBytes = 21e9;
+
+        assertThat(chooseOnWorkers().copyCount()).isEqualTo(3);
+    }
+
+    @Test
+    void makesNoCopyThatWouldArriveAfterTheStageHasBeenRead() {
+        bytesPerWorkerSecond = 1e3;
+
+        assertThat(chooseOnWorkers()).isEqualTo(Protection.createCopies(1));
+    }
+
+    @Test
+    void savesInsteadOfCopyingIfAllWorkersAreLostRepeatedly() {
+        rates = new RevocationRates(1e-9, 0, 0.005, 0.8);
+        totalLossRate = 0.01;
+
+        assertThat(ProtectionPolicy.chooseProtection(assessSecondStage(), true))
+                .isEqualTo(Protection.createCopies(1).withCheckpoint(true));
+    }
+
+    @Test
+    void admitsNoCheckpointThatTakesMuchLongerThanItsWork() {
+        assertThat(StoreBudget.admitsCheckpoint(assessSecondStage())).isTrue();
+        storeBytesPerSecond = 10e6;
+        assertThat(StoreBudget.admitsCheckpoint(assessSecondStage())).isFalse();
+    }
+
+    @Test
+    void addsTheWorkOfInputsUpToTheLastCheckpoint() {
+        assertThat(assessSecondStage().estimateUnsavedSeconds())
+                .isCloseTo(40, withinPercentage(0.001));
+
+        job.stages.get(0).checkpoint.state = CheckpointState.SAVED;
+
+        // The restore takes 5 s.
+        assertThat(assessSecondStage().estimateUnsavedSeconds())
+                .isCloseTo(25.005, withinPercentage(0.001));
+    }
+
+    private Protection chooseOnWorkers() {
+        return ProtectionPolicy.chooseProtection(assessSecondStage(), false);
+    }
+
+    /** The first stage has one copy. */
+    private StageCosts assessSecondStage() {
+        CostModel model =
+                new CostModel(
+                        new LossModel(rates, totalLossRate, workerCount),
+                        100,
+                        new CopyCost(20e-9, 1e-3, bytesPerWorkerSecond),
+                        0,
+                        true,
+                        0,
+                        diskBudgetBytes,
+                        storeBytesPerSecond,
+                        20,
+                        500,
+                        0);
+        Exposures.updateExposures(job.stages.get(1), model);
+        Exposures.updateExposures(job.stages.get(0), model);
+        new StageCosts(job.stages.get(0), model).updateRisks(Protection.createCopies(1));
+        return new StageCosts(job.stages.get(1), model);
+    }
+
+    private static JobRun createJob(InputKind inputKind) {
+        JobSubmitted.Builder submission = JobSubmitted.newBuilder();
+        submission.getGraphBuilder().addStagesBuilder();
+        for (int inputIndex = 0; inputIndex < 2; inputIndex++) {
+            submission
+                    .getGraphBuilder()
+                    .addStagesBuilder()
+                    .addInputsBuilder()
+                    .setStageIndex(inputIndex)
+                    .setKind(inputKind);
+        }
+        JobRun job = new JobRun(1, submission.build(), 0);
+        PartitionInfo result =
+                PartitionInfo.newBuilder()
+                        .setStoredBytes(2_000_000)
+                        .setRawBytes(4_000_000)
+                        .setComputeMicros(4_000_000)
+                        .build();
+        for (StageRun stage : List.of(job.stages.get(0), job.stages.get(1))) {
+            stage.resolveLayout(StageLayout.newBuilder().setTaskCount(500).build());
+            stage.partitions.forEach(partition -> stage.results.recordResult(partition, result));
+        }
+        return job;
+    }
+}
