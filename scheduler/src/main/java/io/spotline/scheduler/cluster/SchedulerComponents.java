@@ -64,6 +64,7 @@ import io.spotline.scheduler.transfer.CopyPlacement;
 import io.spotline.scheduler.transfer.InheritedStoreCopies;
 import io.spotline.scheduler.transfer.Replicator;
 import io.spotline.scheduler.transfer.StoreCopier;
+import io.spotline.scheduler.transfer.StoreUploader;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -146,10 +147,10 @@ final class SchedulerComponents {
         CopyPlacement placement = new CopyPlacement(fleet, estimator, accountant);
         copyBatcher = new CopyBatcher(fleet, outbox);
         replicator = new Replicator(fleet, placement, copyBatcher, copyCosts, outbox);
-        checkpoints =
-                new CheckpointTransfers(fleet, lineage, attempts, replicator, bandwidth, outbox);
+        StoreUploader uploader = new StoreUploader(fleet, replicator, bandwidth, outbox);
+        checkpoints = new CheckpointTransfers(fleet, lineage, attempts, uploader, outbox);
 
-        storeCopier = new StoreCopier(fleet, lineage, outbox);
+        storeCopier = new StoreCopier(fleet, lineage, uploader, outbox);
         inheritedCopies = new InheritedStoreCopies(fleet, storeCopier, outbox);
         ShardCatalog shards = new ShardCatalog(fleet, lineage, attempts, locations, outbox);
         GridPlacement gridPlacement = new GridPlacement(fleet, outbox);
@@ -183,7 +184,7 @@ final class SchedulerComponents {
                         expectedWorkers,
                         outbox);
         cacher = new BranchCacher(reuser, lineage, attempts, progress, checkpoints, outbox);
-        retainedJobs = new RetainedJobs(fleet, outbox);
+        retainedJobs = new RetainedJobs(fleet, uploader, outbox);
         inventories = new InventoryQueue(jobsById, catalog, lineage, outbox);
         diskArbiter =
                 new DiskArbiter(fleet, outages, expectedWorkers, attempts, catalog, shards, outbox);
@@ -283,6 +284,7 @@ final class SchedulerComponents {
                         shardRepairer,
                         locations,
                         replicator,
+                        uploader,
                         checkpoints,
                         dispatcher,
                         divisions,

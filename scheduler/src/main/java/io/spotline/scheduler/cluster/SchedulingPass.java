@@ -94,7 +94,7 @@ final class SchedulingPass {
     private void startTransfers(List<JobRun> activeJobs) {
         components.checkpoints.startTransfers(activeJobs);
         components.storeCopier.startTransfers(components.storeCopyPolicy::chooseUpload);
-        components.retainedJobs.startUploads(!jobsById.isEmpty());
+        components.retainedJobs.startUploads();
         components.replicator.startCopies();
         components.locations.releaseUnreadStages();
     }

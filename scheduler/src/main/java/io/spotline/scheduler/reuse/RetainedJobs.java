@@ -10,6 +10,7 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RetainedData;
+import io.spotline.protocol.message.RetainedUpload;
 import io.spotline.protocol.message.RetainedUploadFinished;
 import io.spotline.protocol.message.RetentionOrder;
 import io.spotline.protocol.message.StageCompleted;
@@ -17,18 +18,16 @@ import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.WorkerState;
+import io.spotline.scheduler.transfer.StoreUploader;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
 
 /**
  * Tells the workers which ended jobs keep their files, and copies to the store those that a resumed
@@ -36,10 +35,6 @@ import java.util.Set;
  * files by themselves, so this tracks only the files that it copies.
  */
 public final class RetainedJobs {
-    private static final int YIELDING_UPLOAD_COUNT = 2;
-    private static final int MAX_UPLOAD_COUNT = 32;
-    private static final long RETRY_DELAY_MICROS = 1_000_000;
-
     /** Files without a known holder are given up after this time without a report or an upload. */
     private static final long HOLDER_TIMEOUT_MICROS = 10_000_000;
 
@@ -53,7 +48,7 @@ public final class RetainedJobs {
     private static final class Save {
         final long jobId;
         final RetainedData data;
-        final Set<FileId> unsavedFiles = new HashSet<>();
+        final Map<FileId, Long> unsavedBytesByFile = new HashMap<>();
 
         /** Only unsaved files that have a holder. */
         final SequencedMap<FileId, Deque<WorkerState>> holdersByFile = new LinkedHashMap<>();
@@ -64,12 +59,13 @@ public final class RetainedJobs {
             this.jobId = jobId;
             this.data = data;
             data.getSavingStageIndexesList()
-                    .forEach(index -> unsavedFiles.addAll(listFiles(index)));
+                    .forEach(index -> unsavedBytesByFile.putAll(measureFiles(index)));
         }
 
-        List<FileId> listFiles(int stageIndex) {
+        /** Returns the stored bytes of each file of the stage, in the order of its rows. */
+        Map<FileId, Long> measureFiles(int stageIndex) {
             StageCompleted completion = data.getStages(stageIndex).getResult().getCompletion();
-            List<FileId> files = new ArrayList<>();
+            Map<FileId, Long> files = new LinkedHashMap<>();
             for (int row = 0; row < completion.getDigestsCount(); row++) {
                 long digest = completion.getDigests(row);
                 PartitionKey.Builder key =
@@ -78,7 +74,7 @@ public final class RetainedJobs {
                                 .setStageIndex(stageIndex)
                                 .setPartitionIndex(RetainedResults.getTaskIndex(completion, row))
                                 .setRunId(RetainedResults.isRun(completion, row) ? digest : 0);
-                files.add(new FileId(key.build(), digest));
+                files.put(new FileId(key.build(), digest), completion.getStoredBytes(row));
             }
             return files;
         }
@@ -89,9 +85,10 @@ public final class RetainedJobs {
     private final Map<PartitionKey, Upload> uploadsByKey = new LinkedHashMap<>();
     private final Fleet fleet;
     private final Outbox outbox;
-    private long retryMicros;
+    private final StoreUploader uploader;
 
-    public RetainedJobs(Fleet fleet, Outbox outbox) {
+    public RetainedJobs(Fleet fleet, StoreUploader uploader, Outbox outbox) {
+        this.uploader = uploader;
         this.fleet = fleet;
         this.outbox = outbox;
     }
@@ -149,7 +146,7 @@ public final class RetainedJobs {
         }
         for (PartitionInfo info : files.getPartitionsList()) {
             FileId file = new FileId(info.getKey(), info.getDigest());
-            if (save.unsavedFiles.contains(file)) {
+            if (save.unsavedBytesByFile.containsKey(file)) {
                 save.holdersByFile.computeIfAbsent(file, _ -> new ArrayDeque<>()).add(worker);
                 save.progressMicros = outbox.getNowMicros();
             }
@@ -161,11 +158,11 @@ public final class RetainedJobs {
         if (upload == null || upload.worker != worker) {
             return;
         }
-        uploadsByKey.remove(result.getKey());
+        uploader.finishUpload(result.getKey(), result.getOutcome());
         Save save = upload.save;
         Deque<WorkerState> holders = Objects.requireNonNull(save.holdersByFile.remove(upload.file));
         if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
-            save.unsavedFiles.remove(upload.file);
+            save.unsavedBytesByFile.remove(upload.file);
             save.progressMicros = outbox.getNowMicros();
             return;
         }
@@ -173,24 +170,19 @@ public final class RetainedJobs {
         holders.remove(worker);
         if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_FAILED) {
             holders.add(worker);
-            retryMicros = outbox.getNowMicros() + RETRY_DELAY_MICROS;
         }
         save.holdersByFile.put(upload.file, holders);
     }
 
-    /** With {@code mustYield}, running jobs need the store. */
-    public void startUploads(boolean mustYield) {
-        uploadsByKey.values().removeIf(upload -> !upload.worker.isRegistered);
+    public void startUploads() {
         for (Iterator<Save> saves = savesByJobId.values().iterator(); saves.hasNext(); ) {
             Save save = saves.next();
             long nowMicros = outbox.getNowMicros();
             if (save.progressMicros == 0) {
                 save.progressMicros = nowMicros;
             }
-            if (nowMicros >= retryMicros) {
-                startUploads(save, mustYield ? YIELDING_UPLOAD_COUNT : MAX_UPLOAD_COUNT);
-            }
-            if (save.unsavedFiles.isEmpty()
+            startUploads(save);
+            if (save.unsavedBytesByFile.isEmpty()
                     || nowMicros - save.progressMicros
                             > (save.holdersByFile.isEmpty()
                                     ? HOLDER_TIMEOUT_MICROS
@@ -201,9 +193,9 @@ public final class RetainedJobs {
         }
     }
 
-    private void startUploads(Save save, int maxUploadCount) {
+    private void startUploads(Save save) {
         var entries = save.holdersByFile.entrySet().iterator();
-        while (uploadsByKey.size() < maxUploadCount && entries.hasNext()) {
+        while (uploader.hasCapacity(/* isUrgent= */ false) && entries.hasNext()) {
             Map.Entry<FileId, Deque<WorkerState>> entry = entries.next();
             FileId file = entry.getKey();
             entry.getValue().removeIf(holder -> !holder.isRegistered);
@@ -211,17 +203,23 @@ public final class RetainedJobs {
             if (writer == null) {
                 entries.remove();
             } else if (uploadsByKey.putIfAbsent(file.key, new Upload(save, file, writer)) == null) {
-                outbox.getMessage(writer)
-                        .addRetainedUploadsBuilder()
-                        .setKey(file.key)
-                        .setDigest(file.digest)
-                        .setUri(
-                                RetainedResults.formatObjectUri(
-                                        RetainedResults.formatCopyPrefix(
-                                                save.data.getCheckpointUri(),
-                                                file.key.getStageIndex()),
-                                        file.key.getPartitionIndex(),
-                                        file.digest));
+                RetainedUpload order =
+                        RetainedUpload.newBuilder()
+                                .setKey(file.key)
+                                .setDigest(file.digest)
+                                .setUri(
+                                        RetainedResults.formatObjectUri(
+                                                RetainedResults.formatCopyPrefix(
+                                                        save.data.getCheckpointUri(),
+                                                        file.key.getStageIndex()),
+                                                file.key.getPartitionIndex(),
+                                                file.digest))
+                                .build();
+                uploader.startUpload(
+                        order,
+                        writer,
+                        save.unsavedBytesByFile.getOrDefault(file, 0L),
+                        () -> uploadsByKey.remove(file.key));
             }
         }
     }
@@ -230,18 +228,21 @@ public final class RetainedJobs {
         DataSaved.Builder record = DataSaved.newBuilder();
         for (int stageIndex : save.data.getSavingStageIndexesList()) {
             CheckpointSaved.Builder stage = record.addStagesBuilder().setStageIndex(stageIndex);
-            save.listFiles(stageIndex)
+            save.measureFiles(stageIndex)
+                    .keySet()
                     .forEach(
                             file ->
                                     stage.addObjectIds(
-                                            save.unsavedFiles.contains(file) ? 0 : file.digest));
+                                            save.unsavedBytesByFile.containsKey(file)
+                                                    ? 0
+                                                    : file.digest));
         }
         outbox.proposeRecord(save.jobId, MetadataRecord.newBuilder().setDataSaved(record));
-        if (!save.unsavedFiles.isEmpty()) {
+        if (!save.unsavedBytesByFile.isEmpty()) {
             outbox.logMessage(
                     save.jobId,
                     "%d retained partitions could not be copied to the store; a resumed job may have to recompute them"
-                            .formatted(save.unsavedFiles.size()));
+                            .formatted(save.unsavedBytesByFile.size()));
         }
     }
 }

@@ -5,10 +5,10 @@ import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
-import io.spotline.scheduler.estimate.StoreBandwidthEstimator;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.model.CheckpointState;
@@ -20,8 +20,6 @@ import io.spotline.scheduler.model.Partition;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -29,42 +27,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Paces the object store traffic of checkpoints, and proposes and applies their records. A few
- * uploads run at full speed, so that a revocation wastes little, and they yield to restores, input
- * and output, which block progress. So do the results of nondeterministic stages, which go first.
+ * Queues the uploads of checkpoints, runs their restores, and proposes and applies their records.
+ * The results of nondeterministic stages block their consumers, so their uploads are urgent.
  */
 public final class CheckpointTransfers implements JobListener {
-    private static final int YIELDING_UPLOAD_COUNT = 2;
-    private static final int MIN_UPLOAD_COUNT = 4;
-    private static final int MAX_UPLOAD_COUNT = 32;
-
-    /**
-     * While uploads are this small and quick, request latency limits throughput, so more of them
-     * run.
-     */
-    private static final long MIN_UPLOAD_BYTES = 32L << 20;
-
-    private static final long MIN_YIELDING_UPLOAD_BYTES = 8L << 20;
-
-    private static final long MAX_LATENCY_MICROS = 250_000;
-
     private static final int RESTORES_PER_WORKER = 2;
     private static final int MAX_RESTORE_COUNT = 128;
-    private static final long RETRY_DELAY_MICROS = 200_000;
-    private static final int FAILING_WRITER_THRESHOLD = 2;
-    static final Comparator<WorkerState> WRITER_ORDER =
-            Comparator.<WorkerState, Boolean>comparing(holder -> !holder.reachesStore)
-                    .thenComparingInt(holder -> holder.failedUploadCount)
-                    .thenComparing(holder -> holder.isDraining || !holder.isHealthy());
 
-    private record StoreTransfer(
-            Partition partition, WorkerState worker, long objectId, long startMicros) {}
+    private record Restore(Partition partition, WorkerState worker, long objectId) {}
 
-    private final Map<Long, StoreTransfer> uploadsById = new LinkedHashMap<>();
-    private final Map<Long, StoreTransfer> restoresById = new LinkedHashMap<>();
+    private final Map<Long, Restore> restoresById = new LinkedHashMap<>();
 
     /** Partitions without an object, of pending checkpoints and of saved ones that need repair. */
     private final Set<Partition> unsavedPartitions = new LinkedHashSet<>();
@@ -77,12 +52,9 @@ public final class CheckpointTransfers implements JobListener {
     private final Fleet fleet;
     private final Lineage lineage;
     private final Attempts attempts;
-    private final Replicator replicator;
+    private final StoreUploader uploader;
     private final Outbox outbox;
-    private final StoreBandwidthEstimator bandwidth;
-    private long uploadingBytes;
-    private long lastUploadMicros = MAX_LATENCY_MICROS;
-    private long retryMicros;
+
     private long lastPassMicros;
     private int restoreCursor;
 
@@ -90,14 +62,13 @@ public final class CheckpointTransfers implements JobListener {
             Fleet fleet,
             Lineage lineage,
             Attempts attempts,
-            Replicator replicator,
-            StoreBandwidthEstimator bandwidth,
+            StoreUploader uploader,
             Outbox outbox) {
-        this.replicator = replicator;
+        this.uploader = uploader;
         this.fleet = fleet;
         this.lineage = lineage;
         this.attempts = attempts;
-        this.bandwidth = bandwidth;
+
         this.outbox = outbox;
     }
 
@@ -239,13 +210,9 @@ public final class CheckpointTransfers implements JobListener {
     }
 
     public void finishUpload(Partition partition, TransferFinished result) {
-        StoreTransfer upload = uploadsById.get(result.getTransferId());
-        boolean isTracked = removeTransfer(result.getTransferId());
-        if (upload != null) {
-            recordUploadOutcome(upload, result.getOutcome());
-        }
+        boolean isTracked = uploader.finishUpload(result.getTransferId(), result.getOutcome());
         if (result.getOutcome() != TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
-            retryMicros = outbox.getNowMicros() + RETRY_DELAY_MICROS;
+
             // Other partitions go first, in case only this holder cannot reach the store.
             if (unsavedPartitions.remove(partition)) {
                 unsavedPartitions.add(partition);
@@ -253,11 +220,7 @@ public final class CheckpointTransfers implements JobListener {
             return;
         }
         JobRun job = partition.stage.job;
-        job.counters.setUploadedBytes(
-                job.counters.getUploadedBytes() + (double) partition.storedBytes);
-        if (isTracked) {
-            bandwidth.addUpload(partition.storedBytes);
-        }
+        StoreUploader.countUpload(partition);
         if (partition.stage.plan.getIsNondeterministic()
                 && result.getPartition().getDigest() != partition.digest) {
             // The result was lost and replaced during its upload.
@@ -277,24 +240,8 @@ public final class CheckpointTransfers implements JobListener {
         }
     }
 
-    /** A partition whose holders all fail their uploads is copied to one more worker. */
-    private void recordUploadOutcome(StoreTransfer upload, TransferOutcome outcome) {
-        WorkerState writer = upload.worker();
-        writer.failedUploadCount =
-                outcome == TransferOutcome.TRANSFER_OUTCOME_FAILED
-                        ? writer.failedUploadCount + 1
-                        : 0;
-        Partition partition = upload.partition();
-        if (writer.reachesStore
-                && partition.holders.stream()
-                        .allMatch(holder -> holder.failedUploadCount >= FAILING_WRITER_THRESHOLD)) {
-            replicator.addHolder(partition);
-        }
-    }
-
     public void finishRestore(Partition partition, TransferFinished result) {
-        StoreTransfer restore = restoresById.get(result.getTransferId());
-        removeTransfer(result.getTransferId());
+        Restore restore = removeRestore(result.getTransferId());
         JobRun job = partition.stage.job;
         TransferOutcome outcome = RestoreFailures.reviewRestore(partition, result, outbox);
         if (outcome == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
@@ -325,12 +272,13 @@ public final class CheckpointTransfers implements JobListener {
     }
 
     public void removeWorker(WorkerState worker) {
-        removeTransfers(transfer -> transfer.worker() == worker);
+        uploader.removeWorker(worker);
+        removeRestores(restore -> restore.worker() == worker);
     }
 
     @Override
     public void removeJob(JobRun job) {
-        removeTransfers(transfer -> transfer.partition().stage.job == job);
+        removeRestores(restore -> restore.partition().stage.job == job);
         unsavedPartitions.removeIf(partition -> partition.stage.job == job);
         lineage.getUnsavedResults().removeIf(partition -> partition.stage.job == job);
         uploadedStages.removeIf(stage -> stage.job == job);
@@ -338,32 +286,26 @@ public final class CheckpointTransfers implements JobListener {
     }
 
     public boolean isTransferring(WorkerState worker) {
-        return Stream.concat(uploadsById.values().stream(), restoresById.values().stream())
-                .anyMatch(transfer -> transfer.worker() == worker);
+        return uploader.isWriting(worker)
+                || restoresById.values().stream().anyMatch(restore -> restore.worker() == worker);
     }
 
-    private void removeTransfers(Predicate<StoreTransfer> predicate) {
-        Stream.concat(uploadsById.entrySet().stream(), restoresById.entrySet().stream())
+    private void removeRestores(Predicate<Restore> predicate) {
+        restoresById.entrySet().stream()
                 .filter(entry -> predicate.test(entry.getValue()))
                 .map(Map.Entry::getKey)
                 .toList()
-                .forEach(this::removeTransfer);
+                .forEach(this::removeRestore);
     }
 
-    private boolean removeTransfer(long transferId) {
-        StoreTransfer upload = uploadsById.remove(transferId);
-        if (upload != null) {
-            upload.partition().isUploading = false;
-            uploadingBytes -= upload.partition().storedBytes;
-            lastUploadMicros = outbox.getNowMicros() - upload.startMicros();
-        }
-        StoreTransfer restore = restoresById.remove(transferId);
+    private @Nullable Restore removeRestore(long transferId) {
+        Restore restore = restoresById.remove(transferId);
         if (restore != null) {
             restore.partition().isRestoring = false;
             restore.partition().stage.checkpoint.restoreCount--;
             lineage.markChanged(restore.partition());
         }
-        return upload != null || restore != null;
+        return restore;
     }
 
     public void startTransfers(List<JobRun> jobs) {
@@ -377,25 +319,14 @@ public final class CheckpointTransfers implements JobListener {
             }
             startRestores(job);
         }
-        boolean mustYield = !restoresById.isEmpty() || attempts.isStoreInUse();
-        if (nowMicros >= retryMicros) {
-            startUploads(lineage.getUnsavedResults(), /* mustYield= */ false);
-            startUploads(unsavedPartitions, mustYield);
-        }
+        uploader.setStoreBusy(!restoresById.isEmpty() || attempts.isStoreInUse());
+        startUploads(lineage.getUnsavedResults(), /* isUrgent= */ true);
+        startUploads(unsavedPartitions, /* isUrgent= */ false);
         uploadedStages.stream()
                 .filter(stage -> stage.checkpoint.state == CheckpointState.NONE)
                 .forEach(this::startCheckpoint);
         uploadedStages.clear();
-        bandwidth.observeInterval(
-                elapsedSeconds,
-                uploadsById.size(),
-                !mustYield && uploadsById.size() >= MIN_UPLOAD_COUNT,
-                uploadingBytes >= MIN_YIELDING_UPLOAD_BYTES || !isLatencyBound(mustYield));
-    }
-
-    private boolean isLatencyBound(boolean mustYield) {
-        return uploadingBytes < (mustYield ? MIN_YIELDING_UPLOAD_BYTES : MIN_UPLOAD_BYTES)
-                && lastUploadMicros < MAX_LATENCY_MICROS;
+        uploader.observeBandwidth(elapsedSeconds);
     }
 
     private void startRestores(JobRun job) {
@@ -417,11 +348,7 @@ public final class CheckpointTransfers implements JobListener {
                 partition.isRestoring = true;
                 stage.checkpoint.restoreCount++;
                 restoreCursor = (restoreCursor + 1) % workers.size();
-                startTransfer(
-                        TransferKind.TRANSFER_KIND_RESTORE,
-                        partition,
-                        workers.get(restoreCursor),
-                        restoresById);
+                startRestore(partition, workers.get(restoreCursor));
             }
             if (stage.lineage.restorableIndexes.isEmpty()) {
                 stages.remove();
@@ -429,43 +356,31 @@ public final class CheckpointTransfers implements JobListener {
         }
     }
 
-    private void startUploads(Set<Partition> partitions, boolean mustYield) {
-        int maxUploadCount =
-                mustYield
-                        ? YIELDING_UPLOAD_COUNT
-                        : Math.clamp(
-                                fleet.getWorkerCount() / 6, MIN_UPLOAD_COUNT, MAX_UPLOAD_COUNT);
+    private void startRestore(Partition partition, WorkerState worker) {
+        Transfer.Builder transfer = createTransfer(partition, TransferKind.TRANSFER_KIND_RESTORE);
+        restoresById.put(
+                transfer.getTransferId(), new Restore(partition, worker, partition.objectId));
+        outbox.getMessage(worker).addTransfers(transfer);
+    }
+
+    private void startUploads(Set<Partition> partitions, boolean isUrgent) {
         for (Partition partition : partitions) {
-            if (uploadsById.size()
-                    >= (isLatencyBound(mustYield) ? MAX_UPLOAD_COUNT : maxUploadCount)) {
+            if (!uploader.hasCapacity(isUrgent)) {
                 return;
             }
             if (!partition.isUploading
                     && !partition.holders.isEmpty()
                     && (!partition.stage.job.isEnding || partition.stage.job.cache.isSaving())) {
-                WorkerState writer = Collections.min(partition.holders, WRITER_ORDER);
-                // Without a holder that reaches the store, the upload waits for another copy.
-                if (fleet.mayUseStore(writer) || !replicator.addHolder(partition)) {
-                    partition.isUploading = true;
-                    uploadingBytes += partition.storedBytes;
-                    startTransfer(
-                            TransferKind.TRANSFER_KIND_UPLOAD, partition, writer, uploadsById);
-                }
+                partition.isUploading =
+                        uploader.tryUpload(
+                                partition,
+                                createTransfer(partition, TransferKind.TRANSFER_KIND_UPLOAD),
+                                () -> partition.isUploading = false);
             }
         }
     }
 
-    private void startTransfer(
-            TransferKind kind,
-            Partition partition,
-            WorkerState worker,
-            Map<Long, StoreTransfer> transfersById) {
-        long transferId = outbox.createId();
-        transfersById.put(
-                transferId,
-                new StoreTransfer(partition, worker, partition.objectId, outbox.getNowMicros()));
-        outbox.getMessage(worker)
-                .addTransfers(
-                        partition.createTransfer(transferId, kind).setObjectId(partition.objectId));
+    private Transfer.Builder createTransfer(Partition partition, TransferKind kind) {
+        return partition.createTransfer(outbox.createId(), kind).setObjectId(partition.objectId);
     }
 }

@@ -1,6 +1,6 @@
 package io.spotline.scheduler.transfer;
 
-import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
@@ -13,6 +13,7 @@ import io.spotline.scheduler.model.Piece;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,30 +36,22 @@ public final class StoreCopier {
 
     static final int MAX_TRANSFER_COUNT = 64;
 
-    /** No further upload starts beyond this size, because tasks and checkpoints share the store. */
-    private static final long MAX_UPLOADING_BYTES = 8L << 20;
+    private record Restore(Partition file, WorkerState worker) {}
 
-    private static final long RETRY_DELAY_MICROS = 500_000;
-
-    private record StoreTransfer(TransferKind kind, Partition file, WorkerState worker) {
-        boolean isUpload() {
-            return kind == TransferKind.TRANSFER_KIND_UPLOAD;
-        }
-    }
-
-    private final Map<Long, StoreTransfer> transfersById = new LinkedHashMap<>();
+    private final Map<Long, Restore> restoresById = new LinkedHashMap<>();
+    private final Map<Long, Partition> uploadedFilesById = new HashMap<>();
     private final SequencedSet<Partition> uploadCandidates = new LinkedHashSet<>();
-    private final Set<Partition> transferringFiles = new HashSet<>();
+    private final Set<Partition> restoringFiles = new HashSet<>();
     private final Fleet fleet;
     private final Lineage lineage;
+    private final StoreUploader uploader;
     private final Outbox outbox;
     private final StoreCopyRecorder recorder;
 
-    private long uploadingBytes;
-    private long uploadRetryMicros;
     private int restoreCursor;
 
-    public StoreCopier(Fleet fleet, Lineage lineage, Outbox outbox) {
+    public StoreCopier(Fleet fleet, Lineage lineage, StoreUploader uploader, Outbox outbox) {
+        this.uploader = uploader;
         this.fleet = fleet;
         this.lineage = lineage;
         this.outbox = outbox;
@@ -120,26 +113,27 @@ public final class StoreCopier {
     /** Restores lost files, and then uploads the offered ones that {@code policy} accepts. */
     public void startTransfers(Predicate<Partition> policy) {
         // These transfers may never be reported.
-        transfersById.entrySet().stream()
-                .filter(entry -> isAbandoned(entry.getValue()))
+        restoresById.entrySet().stream()
+                .filter(
+                        entry ->
+                                entry.getValue().file.stage.job.isEnding
+                                        || !canTransfer(entry.getValue().worker))
                 .map(Map.Entry::getKey)
                 .toList()
-                .forEach(this::removeTransfer);
+                .forEach(this::removeRestore);
         startRestores();
         recorder.proposeRecordIfDue();
-        while (!uploadCandidates.isEmpty()
-                && transfersById.size() < MAX_TRANSFER_COUNT
-                && uploadingBytes < MAX_UPLOADING_BYTES
-                && outbox.getNowMicros() >= uploadRetryMicros) {
+
+        while (!uploadCandidates.isEmpty() && uploader.hasStoreCopyCapacity()) {
             Partition file = uploadCandidates.removeFirst();
-            if (lacksCopy(file) && !transferringFiles.contains(file) && policy.test(file)) {
+            if (lacksCopy(file)
+                    && !uploadedFilesById.containsValue(file)
+                    && !file.holders.isEmpty()
+                    && canTransfer(StoreUploader.chooseWriter(file.holders))
+                    && policy.test(file)) {
                 startUpload(file);
             }
         }
-    }
-
-    private static boolean isAbandoned(StoreTransfer transfer) {
-        return transfer.file.stage.job.isEnding || !canTransfer(transfer.worker);
     }
 
     static boolean canTransfer(WorkerState worker) {
@@ -147,15 +141,17 @@ public final class StoreCopier {
     }
 
     private void startUpload(Partition file) {
-        file.holders.stream()
-                .filter(StoreCopier::canTransfer)
-                .min(CheckpointTransfers.WRITER_ORDER)
-                .ifPresent(
-                        writer -> {
-                            markCopied(file.stage);
-                            uploadingBytes += file.storedBytes;
-                            startTransfer(TransferKind.TRANSFER_KIND_UPLOAD, file, writer);
-                        });
+        markCopied(file.stage);
+        Transfer.Builder transfer = createTransfer(file, TransferKind.TRANSFER_KIND_UPLOAD);
+        long transferId = transfer.getTransferId();
+        Runnable endListener =
+                () -> {
+                    uploadedFilesById.remove(transferId);
+                    offerFile(file);
+                };
+        if (uploader.tryUpload(file, transfer, endListener)) {
+            uploadedFilesById.put(transferId, file);
+        }
     }
 
     private void startRestores() {
@@ -167,16 +163,16 @@ public final class StoreCopier {
         List<Partition> suspendedFiles = new ArrayList<>();
         while (!lostFiles.isEmpty()
                 && !workers.isEmpty()
-                && transfersById.size() < MAX_TRANSFER_COUNT) {
+                && restoresById.size() < MAX_TRANSFER_COUNT) {
             Partition file = lostFiles.removeFirst();
-            if (!isInUse(file) || file.isAvailable() || transferringFiles.contains(file)) {
+            if (!isInUse(file) || file.isAvailable() || restoringFiles.contains(file)) {
                 continue;
             }
             if (file.stage.job.awaitedJob != null || file.stage.isYieldingDisks()) {
                 suspendedFiles.add(file);
             } else if (file.hasStoreCopy()) {
                 restoreCursor = (restoreCursor + 1) % workers.size();
-                startTransfer(TransferKind.TRANSFER_KIND_RESTORE, file, workers.get(restoreCursor));
+                startRestore(file, workers.get(restoreCursor));
             } else {
                 lineage.markChanged(file.task.partition);
             }
@@ -184,48 +180,45 @@ public final class StoreCopier {
         lostFiles.addAll(suspendedFiles);
     }
 
-    private void startTransfer(TransferKind kind, Partition file, WorkerState worker) {
-        long transferId = outbox.createId();
-        transferringFiles.add(file);
-        transfersById.put(transferId, new StoreTransfer(kind, file, worker));
-        outbox.getMessage(worker)
-                .addTransfers(
-                        file.createTransfer(transferId, kind)
-                                .setStoreCopy(true)
-                                .setObjectId(file.storeCopyId)
-                                .setComputeMicros(file.computeMicros));
+    private void startRestore(Partition file, WorkerState worker) {
+        Transfer.Builder transfer = createTransfer(file, TransferKind.TRANSFER_KIND_RESTORE);
+        restoringFiles.add(file);
+        restoresById.put(transfer.getTransferId(), new Restore(file, worker));
+        outbox.getMessage(worker).addTransfers(transfer);
+    }
+
+    private Transfer.Builder createTransfer(Partition file, TransferKind kind) {
+        return file.createTransfer(outbox.createId(), kind)
+                .setStoreCopy(true)
+                .setObjectId(file.storeCopyId)
+                .setComputeMicros(file.computeMicros);
     }
 
     /** Applies the end of a transfer. The caller accepts a restored file. */
     public void finishTransfer(TransferFinished result) {
-        StoreTransfer transfer = transfersById.get(result.getTransferId());
-        if (transfer == null) {
-            return;
+        Partition uploadedFile = uploadedFilesById.get(result.getTransferId());
+        Restore restore = restoresById.get(result.getTransferId());
+        if (uploadedFile != null) {
+            finishUpload(uploadedFile, result);
+        } else if (restore != null) {
+            finishRestore(restore, RestoreFailures.reviewRestore(restore.file, result, outbox));
+            removeRestore(result.getTransferId());
         }
-        if (transfer.isUpload()) {
-            finishUpload(transfer, result);
-        } else {
-            finishRestore(transfer, RestoreFailures.reviewRestore(transfer.file, result, outbox));
-        }
-        removeTransfer(result.getTransferId());
     }
 
-    private void finishUpload(StoreTransfer upload, TransferFinished result) {
-        Partition file = upload.file;
-        if (result.getOutcome() != TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
-            uploadRetryMicros = outbox.getNowMicros() + RETRY_DELAY_MICROS;
-        } else {
-            JobReport.Builder counters = file.stage.job.counters;
-            counters.setUploadedBytes(counters.getUploadedBytes() + (double) file.storedBytes);
+    private void finishUpload(Partition file, TransferFinished result) {
+        if (result.getOutcome() == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
+            StoreUploader.countUpload(file);
             // A file that was lost meanwhile is already being recomputed.
             if (file.isAvailable()) {
                 file.storeCopyId = result.getTransferId();
                 recorder.markChanged(file.stage);
             }
         }
+        uploader.finishUpload(result.getTransferId(), result.getOutcome());
     }
 
-    private void finishRestore(StoreTransfer restore, TransferOutcome outcome) {
+    private void finishRestore(Restore restore, TransferOutcome outcome) {
         Partition file = restore.file;
         if (outcome == TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED) {
             CheckpointTransfers.countRestore(file);
@@ -239,14 +232,10 @@ public final class StoreCopier {
         }
     }
 
-    private void removeTransfer(long transferId) {
-        StoreTransfer transfer = Objects.requireNonNull(transfersById.remove(transferId));
-        Partition file = transfer.file;
-        transferringFiles.remove(file);
-        if (transfer.isUpload()) {
-            uploadingBytes -= file.storedBytes;
-            offerFile(file);
-        } else if (isInUse(file)) {
+    private void removeRestore(long transferId) {
+        Partition file = Objects.requireNonNull(restoresById.remove(transferId)).file;
+        restoringFiles.remove(file);
+        if (isInUse(file)) {
             lineage.markChanged(file.task.partition);
         }
     }

@@ -23,6 +23,7 @@ import io.spotline.scheduler.transfer.CopyBatcher;
 import io.spotline.scheduler.transfer.CopyPlacement;
 import io.spotline.scheduler.transfer.Replicator;
 import io.spotline.scheduler.transfer.StoreCopier;
+import io.spotline.scheduler.transfer.StoreUploader;
 import java.util.List;
 
 /** A catalog and a reclaimer with one worker and one resolved stage without consumers. */
@@ -51,14 +52,10 @@ public final class CatalogFixture {
                         new CopyBatcher(fleet, outbox),
                         new CopyCostEstimator(fleet),
                         outbox);
+        StoreUploader uploader =
+                new StoreUploader(fleet, replicator, new StoreBandwidthEstimator(), outbox);
         CheckpointTransfers checkpoints =
-                new CheckpointTransfers(
-                        fleet,
-                        lineage,
-                        attempts,
-                        replicator,
-                        new StoreBandwidthEstimator(),
-                        outbox);
+                new CheckpointTransfers(fleet, lineage, attempts, uploader, outbox);
         ShardCatalog shards = new ShardCatalog(fleet, lineage, attempts, locations, outbox);
         catalog =
                 new PartitionCatalog(
@@ -66,7 +63,7 @@ public final class CatalogFixture {
                         attempts,
                         locations,
                         replicator,
-                        new StoreCopier(fleet, lineage, outbox),
+                        new StoreCopier(fleet, lineage, uploader, outbox),
                         shards,
                         new JobProgress(lineage, ledger, outbox),
                         outbox);
