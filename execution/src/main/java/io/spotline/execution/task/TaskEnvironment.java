@@ -112,6 +112,7 @@ public interface TaskEnvironment extends SourceEnvironment {
      * operators are {@linkplain ClassSpecializer specialized}.
      */
     default long getMinSpecializedRecordCount() {
-        return 48_000_000;
+        // All threads run profiled code until C2 has compiled the copies.
+        return 16_000_000L * (1 + Runtime.getRuntime().availableProcessors());
     }
 }
