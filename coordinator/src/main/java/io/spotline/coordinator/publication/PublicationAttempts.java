@@ -41,6 +41,7 @@ final class PublicationAttempts implements PublicationGuard {
     private volatile boolean isRefused;
     private volatile boolean wasRefusedBeforeAttempt;
     private volatile boolean hasAttempted;
+    private volatile boolean hasVerifiedParts;
     private boolean isFirstCall = true;
 
     PublicationAttempts(
@@ -69,7 +70,13 @@ final class PublicationAttempts implements PublicationGuard {
     }
 
     private void verifyParts() throws IOException {
-        publisher.verifyPendingParts(commit, decision.getStagingName(), verifiedObjects);
+        hasVerifiedParts =
+                publisher.verifyPendingParts(commit, decision.getStagingName(), verifiedObjects);
+    }
+
+    @Override
+    public boolean hasVerifiedParts() {
+        return hasVerifiedParts;
     }
 
     @Override

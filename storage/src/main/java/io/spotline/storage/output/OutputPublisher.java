@@ -177,20 +177,23 @@ public final class OutputPublisher {
     /**
      * Throws {@link ObjectChangedException} if a part is damaged while the atomic step is pending.
      * Reads only the versions that are not in {@code verifiedObjects}.
+     *
+     * @return whether the step is pending, and every part is intact
      */
-    public void verifyPendingParts(
+    public boolean verifyPendingParts(
             OutputCommit commit, String stagingName, Set<ObjectInfo> verifiedObjects)
             throws IOException {
         if (!isPublicationPending(commit, stagingName)) {
-            return;
+            return false;
         }
         String attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId());
         try {
-            // Only on S3 does the move of a published output remove the parts.
-            if (!new PartVerifier(store, commit, Map.of(), verifiedObjects)
+            boolean isIntact =
+                    new PartVerifier(store, commit, Map.of(), verifiedObjects)
                             .findDamagedParts()
-                            .isEmpty()
-                    && !(StorageUris.isS3Uri(attemptsUri) && areAllPartsAbsent(commit))) {
+                            .isEmpty();
+            // Only on S3 does the move of a published output remove the parts.
+            if (!isIntact && !(StorageUris.isS3Uri(attemptsUri) && areAllPartsAbsent(commit))) {
                 throw new ObjectChangedException(attemptsUri, null);
             }
             if (!stagingName.isEmpty()) {
@@ -201,11 +204,13 @@ public final class OutputPublisher {
                                 attemptsUri);
                 StagingDirectory.verifyDirectory(store, attemptsUri, stagingName, manifest);
             }
+            return isIntact;
         } catch (ObjectChangedException | ObjectNotFoundException e) {
             // Another leader can publish during the verification, and a user then move the parts.
             if (isPublicationPending(commit, stagingName)) {
                 throw e;
             }
+            return false;
         }
     }
 
@@ -242,9 +247,9 @@ public final class OutputPublisher {
     }
 
     /**
-     * As {@link #publishOutput(OutputCommit)}. If a part is absent right after the manifest's PUT,
-     * {@link PublicationGuard#isCurrentLeader} decides: with true, a user is moving the new output,
-     * and the publication has succeeded; with false, the manifest may be stale, and is withdrawn.
+     * As {@link #publishOutput(OutputCommit)}. Unless {@link PublicationGuard#isCurrentLeader}
+     * holds after the manifest's PUT, that manifest may be stale, and is withdrawn if a part is
+     * absent.
      *
      * @param stagingName from {@link #stageOutput}, or "". That directory is published at most
      *     once.
@@ -398,7 +403,9 @@ public final class OutputPublisher {
                 }
             }
         }
-        withdrawStaleManifest(commit, manifest, guard);
+        if (!guard.isCurrentLeader()) {
+            withdrawStaleManifest(commit, manifest, guard);
+        }
     }
 
     private boolean putManifest(
@@ -417,7 +424,9 @@ public final class OutputPublisher {
                     public void beginAttempt() throws IOException {
                         guard.beginAttempt();
                         try {
-                            checkParts(commit, manifest, commit.outputUri());
+                            if (!guard.hasVerifiedParts()) {
+                                checkParts(commit, manifest, commit.outputUri());
+                            }
                         } catch (IOException e) {
                             guard.abortAttempt();
                             throw e;

@@ -9,6 +9,11 @@ public interface PublicationGuard extends WriteGuard {
     /** Returns whether a quorum confirms this leader, and no leader has ended the job. */
     boolean isCurrentLeader();
 
+    /** Returns whether the latest {@link #beginAttempt} has found every part intact. */
+    default boolean hasVerifiedParts() {
+        return false;
+    }
+
     /** Reports that the attempt has ended before its atomic step. */
     default void abortAttempt() throws IOException {}
 
