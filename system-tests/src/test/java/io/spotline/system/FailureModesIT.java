@@ -264,8 +264,13 @@ class FailureModesIT {
                 .map(name -> cluster.processes.getDiskDirectory(name).toFile())
                 .flatMap(FailureModesIT::listChildren)
                 .flatMap(FailureModesIT::listChildren)
-                .filter(file -> !file.getName().matches(".*\\.(lock|jar)"))
+                .filter(file -> !file.getName().matches(".*\\.(lock|jar)") && !holdsOnlyJar(file))
                 .toList();
+    }
+
+    private static boolean holdsOnlyJar(File directory) {
+        List<File> children = listChildren(directory).toList();
+        return children.size() == 1 && children.getFirst().getName().endsWith(".jar");
     }
 
     /** Tolerates concurrent deletion, unlike {@link Files#walk}. */
