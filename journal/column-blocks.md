@@ -79,9 +79,12 @@ words instead of extracting bits gained 5%.
 - That merging passes would help. Finding the varying bits while gathering, a branch-free packer, a path for one-byte varints and guessing equal entry lengths
   together gained 3 to 4%, for 90 lines. They were reverted.
 - That probes are negligible. With zstd tried in every layout, and intervals that start at 64 samples, they were 27% of encoding.
+- That columns would pay on loopback too. With 4 × 1 workers, `adaptive` took 104 CPU-seconds and `packed` 96, so that default stays.
+- That a loaded machine shows what a quiet one does. With 8 threads that really ran at once, higher JIT thresholds made code four times as slow
+  ([JIT warm-up](jit-warm-up.md)); at a load of 200, the same build looked fine.
 
 ## Open
 
-- Extracts, lookup responses and shared combiners have no schema, and use zstd.
+- Extracts by offset, lookup responses and shared combiners have no schema, and use zstd.
 - For overlapping reads, 8 KiB is too small a sample for zstd, so the choice alternates. Either has about the same cost at 20 CPU-seconds per GB of network.
 - The training run of the ahead-of-time cache is on loopback, so it has no profiles of these loops.

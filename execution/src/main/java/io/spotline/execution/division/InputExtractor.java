@@ -3,6 +3,7 @@ package io.spotline.execution.division;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.task.SegmentReader;
 import io.spotline.execution.task.TaskContext;
+import io.spotline.format.column.Schema;
 import io.spotline.format.partition.PartitionWriter;
 import io.spotline.plan.Positions;
 import io.spotline.protocol.message.InputRange;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the entries of some key ranges out of a fetched shuffle input. Another attempt then reads
@@ -21,6 +23,7 @@ public final class InputExtractor {
     private final EntryLayout layout;
     private final List<PositionRange> ranges;
     private final List<PartitionWriter> writers = new ArrayList<>();
+    private boolean hasSchema;
 
     private InputExtractor(EntryLayout layout, List<PositionRange> ranges) {
         this.layout = layout;
@@ -60,6 +63,7 @@ public final class InputExtractor {
                 while (segment.hasBlockOf(bucket)) {
                     int length = segment.getRawLength();
                     block = segment.readBlock(block);
+                    extractor.adoptSchema(segment.findSchema());
                     extractor.copyEntries(bucket, block, length);
                 }
             }
@@ -69,6 +73,13 @@ public final class InputExtractor {
             results.add(writer.finishFile(0));
         }
         return results;
+    }
+
+    private void adoptSchema(@Nullable Schema schema) {
+        if (!hasSchema && schema != null) {
+            hasSchema = true;
+            writers.forEach(writer -> writer.setSchema(schema));
+        }
     }
 
     private void copyEntries(int bucket, byte[] block, int length) throws IOException {

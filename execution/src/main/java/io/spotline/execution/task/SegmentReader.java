@@ -2,10 +2,12 @@ package io.spotline.execution.task;
 
 import io.spotline.execution.CorruptInputException;
 import io.spotline.format.codec.Bytes;
+import io.spotline.format.column.Schema;
 import io.spotline.format.partition.BlockReader;
 import io.spotline.format.partition.CorruptPartitionException;
 import java.lang.foreign.MemorySegment;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link BlockReader} that polls for cancellation and aborts the task on a corrupt block. */
 public final class SegmentReader {
@@ -78,6 +80,11 @@ public final class SegmentReader {
         } catch (CorruptPartitionException exception) {
             throw recordCorruption(exception);
         }
+    }
+
+    /** See {@link BlockReader#findSchema}. */
+    public @Nullable Schema findSchema() {
+        return blocks.findSchema();
     }
 
     public int getRawLength() {

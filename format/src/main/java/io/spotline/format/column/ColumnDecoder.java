@@ -13,15 +13,16 @@ public final class ColumnDecoder {
     private final List<CachedSchema> cachedSchemas = new ArrayList<>();
     private int[] positions = new int[0];
 
-    private record CachedSchema(byte[] storedSchema, Column root) {}
+    private record CachedSchema(byte[] storedSchema, Schema schema, Column root) {}
 
     /**
      * Decodes the start of {@code source}, which is padded. It changes only {@code rawLength} bytes
      * of {@code target}, but needs 8 more, which no other thread may write meanwhile.
      *
+     * @return the schema of the rows
      * @throws RuntimeException if no encoder has written {@code source}
      */
-    public void decodeRows(byte[] source, byte[] target, int offset, int rawLength) {
+    public Schema decodeRows(byte[] source, byte[] target, int offset, int rawLength) {
         MalformedBlockException.check(
                 rawLength <= ColumnEncoder.MAX_BLOCK_BYTES, "the block is too long");
         context.buffer.bytes = source;
@@ -30,7 +31,8 @@ public final class ColumnDecoder {
         context.unclaimedBytes = rawLength;
         context.columns.clear();
         try {
-            Column root = readSchema();
+            CachedSchema cached = readSchema();
+            Column root = cached.root();
             int rowCount = context.buffer.readCount(rawLength);
             root.readColumn(rowCount);
             positions = BlockContext.ensureLength(positions, rowCount);
@@ -39,6 +41,7 @@ public final class ColumnDecoder {
             MalformedBlockException.check(
                     end - offset == rawLength, "the rows have another length than the block");
             root.joinRows(positions, 0, rowCount);
+            return cached.schema();
         } finally {
             // A decoder outlives the task whose buffer this is.
             context.rows = source;
@@ -57,7 +60,7 @@ public final class ColumnDecoder {
         return position;
     }
 
-    private Column readSchema() {
+    private CachedSchema readSchema() {
         ColumnBuffer input = context.buffer;
         int length = input.readCount(SchemaCodec.MAX_BYTES);
         int start = input.position;
@@ -65,15 +68,16 @@ public final class ColumnDecoder {
         for (int index = 0; index < cachedSchemas.size(); index++) {
             byte[] stored = cachedSchemas.get(index).storedSchema();
             if (Arrays.equals(stored, 0, stored.length, input.bytes, start, start + length)) {
-                return cachedSchemas.get(index).root();
+                return cachedSchemas.get(index);
             }
         }
         byte[] stored = Arrays.copyOfRange(input.bytes, start, start + length);
-        Column root = Column.createColumn(SchemaCodec.decodeSchema(stored), context);
+        Schema schema = SchemaCodec.decodeSchema(stored);
+        Column root = Column.createColumn(schema, context);
         if (cachedSchemas.size() == MAX_CACHED_SCHEMA_COUNT) {
             cachedSchemas.removeLast();
         }
-        cachedSchemas.addFirst(new CachedSchema(stored, root));
-        return root;
+        cachedSchemas.addFirst(new CachedSchema(stored, schema, root));
+        return cachedSchemas.getFirst();
     }
 }

@@ -3,8 +3,10 @@ package io.spotline.format.partition;
 import io.spotline.format.codec.Bytes;
 import io.spotline.format.column.ColumnDecoder;
 import io.spotline.format.column.ColumnEncoder;
+import io.spotline.format.column.Schema;
 import io.spotline.format.column.Zstd;
 import net.jpountz.lz4.LZ4Factory;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes payloads. Each thread has one, because a task has a reader for every slice. */
 final class BlockDecoder {
@@ -12,10 +14,16 @@ final class BlockDecoder {
             ThreadLocal.withInitial(BlockDecoder::new);
 
     private final ColumnDecoder columns = new ColumnDecoder();
+    private @Nullable Schema lastSchema;
     private byte[] source = new byte[0];
 
     static BlockDecoder getDecoder() {
         return DECODERS.get();
+    }
+
+    /** Returns the schema of the last payload with columns. */
+    @Nullable Schema getLastSchema() {
+        return lastSchema;
     }
 
     /** Returns a padded array for a stored payload, which is valid until the next call. */
@@ -52,7 +60,7 @@ final class BlockDecoder {
             case ZSTD -> Zstd.decompress(stored, 0, length, target, offset, rawLength);
             case BIT_PACKED -> BitPacking.unpackRows(stored, target, offset, rawLength);
             case COLUMNS -> {
-                columns.decodeRows(stored, target, offset, rawLength);
+                lastSchema = columns.decodeRows(stored, target, offset, rawLength);
                 yield rawLength;
             }
         };

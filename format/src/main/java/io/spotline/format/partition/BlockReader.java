@@ -3,8 +3,10 @@ package io.spotline.format.partition;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.spotline.format.codec.Bytes;
+import io.spotline.format.column.Schema;
 import java.lang.foreign.MemorySegment;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies consecutive blocks. The getters describe the next unread block. */
 public final class BlockReader {
@@ -14,6 +16,7 @@ public final class BlockReader {
     private final long endOffset;
     private final byte[] header = new byte[BlockFormat.HEADER_BYTES];
     private long blockOffset;
+    private @Nullable Schema schema;
 
     public BlockReader(MemorySegment blocks) throws CorruptPartitionException {
         this.blocks = blocks;
@@ -55,11 +58,19 @@ public final class BlockReader {
                     "A block with encoding=%s is malformed: %s".formatted(encoding, exception),
                     exception);
         }
+        if (encoding == BlockEncoding.COLUMNS) {
+            schema = decoder.getLastSchema();
+        }
         if (length != rawLength) {
             throw new CorruptPartitionException(
                     "A block decompresses to %d bytes instead of rawLength=%d"
                             .formatted(length, rawLength));
         }
+    }
+
+    /** Returns the schema of the records, once a block with columns has been read. */
+    public @Nullable Schema findSchema() {
+        return schema;
     }
 
     /** Advances without verifying the block. */

@@ -71,7 +71,7 @@ public final class PartitionWriter implements Closeable {
         digest.putLong(range.getFirst()).putLong(range.getEnd());
     }
 
-    /** Describes the records outside the summary, for compression. Call before the first one. */
+    /** Describes the records outside the summary, for their compression from now on. */
     public void setSchema(@Nullable Schema schema) {
         blockWriter.setSchema(schema);
     }

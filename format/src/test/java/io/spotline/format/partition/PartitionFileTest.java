@@ -3,10 +3,12 @@ package io.spotline.format.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.format.column.Schema;
 import io.spotline.protocol.message.PartitionInfo;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -49,6 +51,23 @@ class PartitionFileTest {
         assertThat(verifyBytes(writeFile(buckets, compression, 1000)).getHeavyBucketsList())
                 .map(bucket -> bucket.getBucketIndex() + ":" + bucket.getRawBytes())
                 .containsExactly("20:400000", "3:300000");
+    }
+
+    @Test
+    void readerLearnsTheSchemaFromABlockWithColumns() throws IOException {
+        Schema schema = Schema.describeCodec(Long.class);
+        ByteArrayOutputStream blocks = new ByteArrayOutputStream();
+        BlockWriter writer =
+                new BlockWriter(Channels.newChannel(blocks), Compression.ADAPTIVE, 1000);
+        writer.setSchema(schema);
+        writer.appendRecords(0, new byte[800], 0, 800);
+        writer.flushBlocks();
+        BlockReader reader = new BlockReader(MemorySegment.ofArray(blocks.toByteArray()));
+        assertThat(reader.findSchema()).isNull();
+
+        reader.readBlock(new byte[1000], 0);
+
+        assertThat(reader.findSchema()).isEqualTo(schema);
     }
 
     @Test
