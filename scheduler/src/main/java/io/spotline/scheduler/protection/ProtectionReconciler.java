@@ -28,8 +28,11 @@ public final class ProtectionReconciler {
     /** Bounds the runs of a stage, each of which is a row of every reader's table. */
     private static final long RUN_INTERVAL_MICROS_PER_SLOT = 7500;
 
-    /** One batch of parity fills a request to each relay with this many bytes. */
-    private static final double PARITY_BATCH_BYTES = 512 << 10;
+    /**
+     * A batch of parity has this many bytes per relay. Smaller ones delayed tasks more than they
+     * saved.
+     */
+    private static final double PARITY_BATCH_BYTES = 4 << 20;
 
     private static final double MAX_PARITY_BATCH_COUNT = 10;
 

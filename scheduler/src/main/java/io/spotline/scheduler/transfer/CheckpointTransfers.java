@@ -11,6 +11,7 @@ import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.model.Attempt;
 import io.spotline.scheduler.model.CheckpointState;
 import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.JobListener;
@@ -321,12 +322,28 @@ public final class CheckpointTransfers implements JobListener {
         }
         uploader.setStoreBusy(!restoresById.isEmpty() || attempts.isStoreInUse());
         startUploads(lineage.getUnsavedResults(), /* isUrgent= */ true);
-        startUploads(unsavedPartitions, /* isUrgent= */ false);
+        if (jobs.size() != 1 || !isWritingOutput(jobs.getFirst())) {
+            startUploads(unsavedPartitions, /* isUrgent= */ false);
+        }
         uploadedStages.stream()
                 .filter(stage -> stage.checkpoint.state == CheckpointState.NONE)
                 .forEach(this::startCheckpoint);
         uploadedStages.clear();
         uploader.observeBandwidth(elapsedSeconds);
+    }
+
+    /**
+     * Each second of the store's cap that a checkpoint takes from the output delays the job's end.
+     */
+    private static boolean isWritingOutput(JobRun job) {
+        return job.policy.isAdaptive()
+                && job.branches.getScatters().isEmpty()
+                && job.runningStages.stream()
+                        .anyMatch(
+                                stage ->
+                                        stage.isSink()
+                                                && stage.attempts.stream()
+                                                        .anyMatch(Attempt::isUploading));
     }
 
     private void startRestores(JobRun job) {
