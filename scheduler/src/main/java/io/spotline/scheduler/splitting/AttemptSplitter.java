@@ -5,6 +5,7 @@ import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.SplitRequest;
 import io.spotline.scheduler.dispatch.AttemptClassifier;
+import io.spotline.scheduler.dispatch.ColdStartRule;
 import io.spotline.scheduler.dispatch.LeaseManager;
 import io.spotline.scheduler.dispatch.SlotForecast;
 import io.spotline.scheduler.dispatch.SlotForecast.Slot;
@@ -311,12 +312,15 @@ public final class AttemptSplitter {
         List<Attempt> duplicates = attempt.listDuplicates();
         return duplicates.isEmpty()
                 || (isOnSchedule(attempt)
-                        && duplicates.stream()
-                                .noneMatch(
-                                        other ->
-                                                isOnSchedule(other)
-                                                        && other.forecast.endMicros
-                                                                < attempt.forecast.endMicros));
+                        && duplicates.stream().noneMatch(other -> isAhead(other, attempt)));
+    }
+
+    private boolean isAhead(Attempt attempt, Attempt other) {
+        long nowMicros = outbox.getNowMicros();
+        return ColdStartRule.takesOver(attempt, other, nowMicros)
+                || (isOnSchedule(attempt)
+                        && attempt.forecast.endMicros < other.forecast.endMicros
+                        && !ColdStartRule.takesOver(other, attempt, nowMicros));
     }
 
     private boolean isOnSchedule(Attempt attempt) {
