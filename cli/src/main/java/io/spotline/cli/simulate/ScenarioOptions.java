@@ -162,6 +162,13 @@ final class ScenarioOptions {
     private Duration warmup = toDuration(FLEET.warmupSeconds());
 
     @Option(
+            names = "--cold-start",
+            paramLabel = "DURATION",
+            description =
+                    "The time that a replacement worker loses in its first fetches; about 3s on one core. Default: 0s.")
+    private Duration coldStart = Duration.ZERO;
+
+    @Option(
             names = "--burst-jitter-s",
             paramLabel = "SECONDS",
             description =
@@ -262,12 +269,13 @@ final class ScenarioOptions {
         }
         FleetProfile fleet =
                 new FleetProfile(
-                        workerCount,
-                        slotCount,
-                        (double) diskBudgetBytes,
-                        network,
-                        toSeconds(startupDelay),
-                        toSeconds(warmup));
+                                workerCount,
+                                slotCount,
+                                (double) diskBudgetBytes,
+                                network,
+                                toSeconds(startupDelay),
+                                toSeconds(warmup))
+                        .withColdStart(toSeconds(coldStart));
         fleet =
                 fleet.withAutoscaling(
                         new AutoscalingConfig(

@@ -9,6 +9,8 @@ import java.time.Duration;
  *
  * @param startupSeconds the time from a replacement's start to its registration
  * @param warmupSeconds the time that each slot of a replacement loses to JIT compilation
+ * @param coldStartSeconds the time that a replacement loses in its first fetches; it loads the job
+ *     for a quarter of that
  */
 public record FleetProfile(
         int workerCount,
@@ -17,6 +19,7 @@ public record FleetProfile(
         NetworkProfile network,
         double startupSeconds,
         double warmupSeconds,
+        double coldStartSeconds,
         AutoscalingConfig autoscaling) {
     /** The start and warm-up times are those of real one-core workers. */
     public static final FleetProfile FULL_SIZE =
@@ -39,6 +42,7 @@ public record FleetProfile(
                 network,
                 startupSeconds,
                 warmupSeconds,
+                0,
                 AutoscalingConfig.OFF);
     }
 
@@ -55,7 +59,20 @@ public record FleetProfile(
                 network,
                 startupSeconds,
                 warmupSeconds,
+                coldStartSeconds,
                 config);
+    }
+
+    public FleetProfile withColdStart(double seconds) {
+        return new FleetProfile(
+                workerCount,
+                slotCount,
+                diskBudgetBytes,
+                network,
+                startupSeconds,
+                warmupSeconds,
+                seconds,
+                autoscaling);
     }
 
     /** The slots from {@code workerCount} upward are on demand. */

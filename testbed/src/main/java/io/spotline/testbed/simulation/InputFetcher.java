@@ -4,6 +4,9 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.testbed.simulation.TaskAttempt.Phase;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Fetches the inputs of one worker's attempts, and waits for unavailable partitions. */
@@ -93,7 +96,7 @@ final class InputFetcher {
                     table.shuffleHolders.startFetch(
                             worker, SUMMARY_BYTES * inputStage.partitions.length, onCompletion);
             case INPUT_KIND_BROADCAST ->
-                    worker.scheduleAfter(fetchBroadcast(inputStage), onCompletion);
+                    worker.scheduleAfter(fetchBroadcast(inputStage, table), onCompletion);
             case INPUT_KIND_NARROW, INPUT_KIND_CONDITION, UNRECOGNIZED ->
                     worker.scheduleAfter(
                             fetchPartitions(attempt, inputStage, table, range), onCompletion);
@@ -101,16 +104,30 @@ final class InputFetcher {
     }
 
     /** Returns the fetch's seconds. Readers serve each other, so each sends what it receives. */
-    private double fetchBroadcast(SimulatedStage inputStage) {
+    private double fetchBroadcast(SimulatedStage inputStage, LocationTable table) {
         if (!worker.inputs.requestBroadcast(inputStage)) {
             // The attempt waits for the fetch that an earlier attempt has queued.
             return worker.machine.receiveFetch(0, 0);
         }
         double byteCount = inputStage.profile.storedBytes();
-        int requestCount = inputStage.partitions.length;
+        List<SimulatedWorker> relays = worker.inputs.getBroadcastRelays(inputStage);
+        Set<SimulatedWorker> sources = new LinkedHashSet<>();
+        for (int row = 0; row < inputStage.partitions.length; row++) {
+            SimulatedWorker relay = relays.isEmpty() ? worker : relays.get(row % relays.size());
+            SimulatedWorker source = relay == worker ? table.getPrimaryHolder(row) : relay;
+            if (source != null && source != worker && source.isResponsive()) {
+                sources.add(source);
+            }
+        }
+        double seconds = 0;
+        for (SimulatedWorker source : sources) {
+            seconds = Math.max(seconds, worker.machine.fetchFromPeer(source, 0));
+        }
         return Math.max(
-                worker.machine.serveFetch(byteCount, requestCount),
-                worker.machine.receiveFetch(byteCount, requestCount));
+                seconds,
+                Math.max(
+                        worker.machine.serveFetch(byteCount, 0),
+                        worker.machine.receiveFetch(byteCount, 0)));
     }
 
     /** Returns the seconds to fetch the partitions in {@code range} that are not local. */

@@ -87,7 +87,7 @@ final class SimulatedCluster {
         }
         clock.scheduleAfter(0, leader::electLeader);
         for (int slotIndex = 0; slotIndex < fleet.workerCount(); slotIndex++) {
-            startWorker(slotIndex, 0, 0);
+            startWorker(slotIndex, 0, /* isReplacement= */ false);
         }
         driver = fleet.autoscaling().isEnabled() ? new SimulatedDriver(this) : null;
         clock.scheduleRepeatedly(1, this::reportSourceReads);
@@ -247,7 +247,7 @@ final class SimulatedCluster {
     }
 
     void startReplacement(int slotIndex) {
-        startWorker(slotIndex, fleet.startupSeconds(), fleet.warmupSeconds());
+        startWorker(slotIndex, fleet.startupSeconds(), /* isReplacement= */ true);
     }
 
     private void reportSourceReads() {
@@ -258,9 +258,9 @@ final class SimulatedCluster {
         }
     }
 
-    private void startWorker(int slotIndex, double startupSeconds, double warmupSeconds) {
+    private void startWorker(int slotIndex, double startupSeconds, boolean isReplacement) {
         SimulatedWorker worker =
-                new SimulatedWorker(this, workers.size() + 1L, slotIndex, warmupSeconds);
+                new SimulatedWorker(this, workers.size() + 1L, slotIndex, isReplacement);
         workers.add(worker);
         workersBySlot[slotIndex] = worker;
         workerFaults.applyToWorker(worker);

@@ -52,18 +52,24 @@ final class SimulatedWorker {
     private long totalPauseMicros;
     private long leaderEpoch;
 
-    SimulatedWorker(SimulatedCluster cluster, long workerId, int slotIndex, double warmupSeconds) {
+    SimulatedWorker(SimulatedCluster cluster, long workerId, int slotIndex, boolean isReplacement) {
         this.cluster = cluster;
         this.workerId = workerId;
         this.slotIndex = slotIndex;
         startMicros = cluster.clock.getNowMicros();
-        machine = new WorkerMachine(cluster, this);
+        double coldStartSeconds = isReplacement ? cluster.fleet.coldStartSeconds() : 0;
+        machine = new WorkerMachine(cluster, this, coldStartSeconds);
         health = new SimulatedHealth(cluster, this);
         disk = new WorkerDisk(this, cluster.fleet.diskBudgetBytes(), cluster.meter);
         inputs = new WorkerInputs(cluster, this);
         shards = new WorkerShards(this);
         shardSender = new ShardSender(cluster, this);
-        tasks = new TaskRunner(cluster, this, warmupSeconds);
+        tasks =
+                new TaskRunner(
+                        cluster,
+                        this,
+                        isReplacement ? cluster.fleet.warmupSeconds() : 0,
+                        coldStartSeconds);
         transfers = new TransferRunner(cluster, this);
     }
 
@@ -286,6 +292,7 @@ final class SimulatedWorker {
         }
         message.getLostWorkerIdsList().forEach(inputs::avoidPeer);
         message.getLocationsList().forEach(inputs::applyUpdate);
+        message.getBroadcastRelaysList().forEach(inputs::setBroadcastRelays);
         message.getCancelledAttemptIdsList().forEach(tasks::cancelAttempt);
         for (PartitionKey key : message.getDeletedPartitionsList()) {
             disk.removeReplica(cluster.getPartition(key));

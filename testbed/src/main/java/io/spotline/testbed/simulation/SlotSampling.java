@@ -23,6 +23,7 @@ record SlotSampling(int factor, int workerCount) {
                         network.maxSpeedRatio()),
                 fleet.startupSeconds(),
                 fleet.warmupSeconds(),
+                fleet.coldStartSeconds(),
                 fleet.autoscaling());
     }
 

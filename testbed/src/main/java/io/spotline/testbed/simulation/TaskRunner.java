@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class TaskRunner {
     private static final double FAILURE_DELAY_SECONDS = 0.02;
 
+    /** A new JVM loads the job for this fraction of its cold start, at its first lease. */
+    private static final double LOAD_FRACTION = 0.25;
+
     /** Multiplies the time of tasks that start on this worker. */
     double slowdownFactor = 1;
 
@@ -47,12 +50,19 @@ final class TaskRunner {
     private int busySlotCount;
     private long nextSequenceNumber;
     private double remainingWarmupSeconds;
+    private double remainingLoadSeconds;
+    private boolean isLoading;
 
-    TaskRunner(SimulatedCluster cluster, SimulatedWorker worker, double warmupSeconds) {
+    TaskRunner(
+            SimulatedCluster cluster,
+            SimulatedWorker worker,
+            double warmupSeconds,
+            double coldStartSeconds) {
         this.cluster = cluster;
         this.worker = worker;
         fetcher = new InputFetcher(cluster, worker, this::queueForSlot);
         remainingWarmupSeconds = warmupSeconds * cluster.fleet.slotCount();
+        remainingLoadSeconds = LOAD_FRACTION * coldStartSeconds;
     }
 
     Collection<TaskAttempt> getAttempts() {
@@ -79,6 +89,20 @@ final class TaskRunner {
                     new SimulatedGate(cluster, worker, attempt, new TaskItems(partition, spec));
         }
         fetcher.startFetches(attempt);
+        if (remainingLoadSeconds > 0) {
+            loadJob();
+        }
+    }
+
+    private void loadJob() {
+        isLoading = true;
+        worker.scheduleAfter(
+                worker.machine.addThreadWork(remainingLoadSeconds),
+                () -> {
+                    isLoading = false;
+                    fillSlots();
+                });
+        remainingLoadSeconds = 0;
     }
 
     void splitRange(SplitRequest request) {
@@ -162,7 +186,7 @@ final class TaskRunner {
     }
 
     private void fillSlots() {
-        while (busySlotCount < cluster.fleet.slotCount() && !slotQueue.isEmpty()) {
+        while (!isLoading && busySlotCount < cluster.fleet.slotCount() && !slotQueue.isEmpty()) {
             startComputation(slotQueue.remove());
         }
     }

@@ -1,11 +1,14 @@
 package io.spotline.testbed.simulation;
 
+import io.spotline.protocol.message.BroadcastRelays;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PeerUnreachable;
 import io.spotline.protocol.message.WorkerEvent;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -17,6 +20,7 @@ final class WorkerInputs {
     private final SimulatedCluster cluster;
     private final SimulatedWorker worker;
     private final Map<SimulatedStage, LocationTable> tables = new LinkedHashMap<>();
+    private final Map<SimulatedStage, List<SimulatedWorker>> relaysByBroadcast = new HashMap<>();
     private final Set<SimulatedStage> requestedBroadcasts = new HashSet<>();
     private final Set<SimulatedStage> cachedBroadcasts = new HashSet<>();
     private final Set<SimulatedWorker> avoidedPeers = new HashSet<>();
@@ -69,6 +73,7 @@ final class WorkerInputs {
             getTable(stage).removeReference();
             tables.remove(stage);
         }
+        relaysByBroadcast.keySet().removeIf(stageFilter);
         requestedBroadcasts.removeIf(stageFilter);
         cachedBroadcasts.removeIf(stageFilter);
     }
@@ -76,6 +81,18 @@ final class WorkerInputs {
     /** Returns whether this is the worker's first request for {@code stage}. */
     boolean requestBroadcast(SimulatedStage stage) {
         return requestedBroadcasts.add(stage);
+    }
+
+    void setBroadcastRelays(BroadcastRelays relays) {
+        relaysByBroadcast.put(
+                cluster.getStage(relays.getStage()),
+                relays.getPeersList().stream()
+                        .map(peer -> cluster.getWorker(peer.getWorkerId()))
+                        .toList());
+    }
+
+    List<SimulatedWorker> getBroadcastRelays(SimulatedStage stage) {
+        return relaysByBroadcast.getOrDefault(stage, List.of());
     }
 
     boolean isBroadcastCached(SimulatedStage stage) {

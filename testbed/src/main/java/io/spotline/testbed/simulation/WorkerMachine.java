@@ -12,6 +12,9 @@ final class WorkerMachine {
     /** Multiples of this number are evenly distributed modulo 1, for any fleet size. */
     private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
+    /** A new JVM's first fetches and handshakes take this multiple of their CPU time. */
+    private static final double COLD_FETCH_FACTOR = 6;
+
     private static final double REPORT_INTERVAL_SECONDS = 2;
     private static final double TIMER_RESOLUTION_SECONDS = 1e-6;
 
@@ -31,12 +34,14 @@ final class WorkerMachine {
     private final SharedResource inboundCopyLimit = new SharedResource();
     private final SharedResource outboundCopyLimit = new SharedResource();
     private final BitSet connectedWorkerIds = new BitSet();
+    private double remainingWarmupSeconds;
     private double servedBytes;
     private long servedRequestCount;
     private double servingCpuSeconds;
     private double nextReportSeconds;
 
-    WorkerMachine(SimulatedCluster cluster, SimulatedWorker worker) {
+    WorkerMachine(SimulatedCluster cluster, SimulatedWorker worker, double coldStartSeconds) {
+        remainingWarmupSeconds = coldStartSeconds;
         this.cluster = cluster;
         this.worker = worker;
         network = cluster.fleet.network();
@@ -154,7 +159,10 @@ final class WorkerMachine {
     }
 
     private double addFetchCpuTime(double cpuSeconds) {
-        return cpu.addFetchWork(worker.getResponsiveSeconds(), convertCpuSeconds(cpuSeconds));
+        double seconds = convertCpuSeconds(cpuSeconds);
+        double warmupSeconds = Math.min(remainingWarmupSeconds, (COLD_FETCH_FACTOR - 1) * seconds);
+        remainingWarmupSeconds -= warmupSeconds;
+        return cpu.addFetchWork(worker.getResponsiveSeconds(), seconds + warmupSeconds);
     }
 
     private double addCopy(

@@ -30,8 +30,8 @@ class FleetControllerTest {
                 new JobProfile("chain", ShuffleChains.createStages(15, 512, 1e6, 1e9, 18_000, 0.1))
                         .withDeadline(deadlineSeconds);
         FleetProfile fleet =
-                new FleetProfile(
-                        WORKER_COUNT, 1, 1e11, NetworkProfile.DATACENTER, 1.5, 0, autoscaling);
+                new FleetProfile(WORKER_COUNT, 1, 1e11, NetworkProfile.DATACENTER, 1.5, 0)
+                        .withAutoscaling(autoscaling);
         Scenario scenario =
                 Scenario.createBaseline(
                                 job, fleet, StoreProfile.SPLIT, ControlProfile.FULL_SIZE, 40_000)
