@@ -19,3 +19,77 @@ These are the last attempts of each long tail in that night's exported trace (me
 | 32, 33, 39, 47 | 1.4 to 2.0 s each | Tasks or ranges of 0.2 s took 1 to 3 s on a new JVM. | New JVM |
 
 So there are two causes. The first guesses, heads and barriers, were wrong: a head gathers in 0.1 to 0.5 s, and all barriers together took under 1 s.
+
+## Ordinals
+
+A stage over stored records was divided by ordinal. Its worker first counted the records in a second pass, which gave up after 0.5 s on a new JVM and
+was retried at four times the age. Each range then fetched the whole input and decoded it up to its start, so a part had to take about 3 s.
+
+| Option | Simulated on 400 workers without faults, until the last stage | Verdict |
+| --- | --- | --- |
+| Ordinals with a count (0.4.0) | 329 s | |
+| Extrapolate the count from the bytes read so far | 331 s | Built and removed. More splits then read more whole inputs: one holder served twelve copies of a partition while it ran that task. |
+| Fetch a range of blocks from the holder | not built | It also helps a lost range, but the holder would have to translate raw offsets, since copies can differ in their blocks. |
+| **Byte offsets as positions, and extracts of whole blocks** | 302 s | The size is in the block headers, and nothing is decoded twice. |
+
+A record occupies as many positions as it has bytes. The gate reports that width, so a task of four large records is still cut into single records.
+Skipped blocks are decompressed, because later positions depend on their lengths. Jobs of plan version 4 keep ordinals, at which their runs end. Sources, pipes,
+unions and sorted inputs keep them too.
+
+## New JVMs
+
+Under `crash`, 400 workers get a replacement every 0.6 s. It is the only idle worker for most of a stage, so it attracts exactly the work that is late.
+
+**A new JVM gets work like any other worker, and an idle older worker races it** (`ColdStartRule`). Keeping it idle would only postpone its warm-up, and a race
+needs no estimate of how slow it is. Simulated on 400 workers at the loss rate of `crash` without its bursts (`steady`, S = 39, `--cold-start 3s`), in seconds until the last stage:
+
+| Step | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| 0.4.0's rules | 379 | 381 | |
+| Offsets | 380 | 371 | |
+| A backup of each attempt that has not reported after 0.2 s | 357 | 361 | |
+| A queued range does not move to a new JVM | 356 | 362 | |
+| No rule that keeps late workers idle (deleted) | 361 | 354 | |
+| Later, with broadcast groups and the other work of this release | 358 | 362 | |
+| **The backup takes over a range that reports too, and is the one to be split** | 352 | 357 | 348 |
+| The same build with ordinals, no backups and no groups | 390 | 385 | 381 |
+
+One night varies by about 5 s. Offsets alone gain little under faults, because a new JVM then ends the stage instead. The rule against moves shows no gain here, and stays because of
+six such moves in the measured tails. Tried without a gain beyond the noise:
+
+| Option | Seeds 1 and 2, against the same build without it |
+| --- | --- |
+| No range under 3 s for a new JVM | 360 and 365, against 358 and 362 |
+| One part per split of a new JVM | 359 and 360, against 361 and 356 |
+| At most 8 parts per split | 360 and 345, against 361 and 356. A long task would need many rounds. |
+| Parts of 1.5 times their setup instead of 3 | 359 and 362, against 356 and 362 |
+
+## Other shapes and jobs
+
+Simulated wall seconds with `--network overlay --cold-start 3s`, one night per figure. *Before* is the same build with ordinals, no backups and no [broadcast groups](broadcast-groups.md).
+
+| Job | Fleet | Night | Before | After | Tails before | Tails after |
+| --- | --- | --- | --- | --- | --- | --- |
+| Weighted | 100 × 1 | none | 292 | 290 | 6 | 4 |
+| Weighted | 100 × 1 | `crash`, seeds 1 and 2 | 392, 403 | 400, 372 | 22, 24 | 16, 16 |
+| Weighted | 48 × 8 | none | 296 | 291 | 11 | 7 |
+| Weighted | 48 × 8 | `crash` | 529, 506 | 489, 481 | 59, 29 | 29, 28 |
+| Unweighted, 144 GB | 100 × 1 | none | 140 | 139 | 8 | 8 |
+| Unweighted, 144 GB | 100 × 1 | `peak` | 319, 329 | 303, 313 | 31, 31 | 18, 25 |
+| HashChain | 100 × 1 | `crash` | 737, 718 | 718, 700 | 36, 32 | 24, 18 |
+
+The moment of a burst moves one night by 30 s, which explains the one loss.
+
+## Not built
+
+- **Consumers that start on finished runs.** A narrow consumer could, but its results may be accepted only once its input's digests are replicated. It would hide
+  the tails of four stages of this job, about 1 s each. [Prefetching](prefetch.md) across the barrier had gained 2% before.
+- **Runs for stages with narrow readers.** Their whole copies follow from having one bucket, not from heads: stage 13 has heads and is striped.
+- **Steps for combiners at fixed offsets.** Five stages would lose their heads, but their combiners would flush more often.
+
+## Open
+
+- A short stage with much data, such as 17, is still divided on early estimates, and its heads then wait 1 to 2 s for pieces.
+- A lost range has no extract, so its first attempt fetches the task's whole input.
+- With `--cold-start 3s`, a job's own bill ratio was up to 7% too low for indivisible stages (simulated), because it takes the tails of new JVMs for those of a run without faults.
+  Counting a replacement's first fetch as absence, and its first tasks' excess over the mean as lost, removed only 1.2 of 7.4 points.
