@@ -3,7 +3,7 @@
 ## Problem
 
 On 400 machines without faults, release 0.4.0 spent 17 s in fetches after the first stage. About 12 s of them were the starts of the six stages with a broadcast
-of 5 to 32 MB, in 36 to 76 files (measured). Stage 12 waited for 4.6 s, where a stage that read nearly as many bytes without a broadcast waited for 0.5 s. A few holders
+of 5 to 32 MB, in 36 to 76 files (measured). Stage 12 waited for 4.6 s, where a stage that read two thirds as many bytes without a broadcast waited for 0.5 s. A few holders
 had 140 to 573 slow requests each, and a new JVM needed 3 to 5 s for one broadcast.
 
 Bytes do not explain that, since each file already had a tree of readers. But every reader first asked every holder, and was then sent to a random earlier reader. A holder

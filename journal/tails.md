@@ -62,6 +62,7 @@ six such moves in the measured tails. Tried without a gain beyond the noise:
 | No range under 3 s for a new JVM | 360 and 365, against 358 and 362 |
 | One part per split of a new JVM | 359 and 360, against 361 and 356 |
 | At most 8 parts per split | 360 and 345, against 361 and 356. A long task would need many rounds. |
+| Judging a task's time by its age instead of its forecast; leasing ranges 200 ms ahead instead of 50 | Tails within 2 s, on 100 workers |
 | Parts of 1.5 times their setup instead of 3 | 359 and 362, against 356 and 362 |
 
 ## Other shapes and jobs

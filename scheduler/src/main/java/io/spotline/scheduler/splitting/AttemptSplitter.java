@@ -315,12 +315,12 @@ public final class AttemptSplitter {
                         && duplicates.stream().noneMatch(other -> isAhead(other, attempt)));
     }
 
-    private boolean isAhead(Attempt attempt, Attempt other) {
+    private boolean isAhead(Attempt duplicate, Attempt candidate) {
         long nowMicros = outbox.getNowMicros();
-        return ColdStartRule.takesOver(attempt, other, nowMicros)
-                || (isOnSchedule(attempt)
-                        && attempt.forecast.endMicros < other.forecast.endMicros
-                        && !ColdStartRule.takesOver(other, attempt, nowMicros));
+        return ColdStartRule.takesOver(duplicate, candidate, nowMicros)
+                || (isOnSchedule(duplicate)
+                        && duplicate.forecast.endMicros < candidate.forecast.endMicros
+                        && !ColdStartRule.takesOver(candidate, duplicate, nowMicros));
     }
 
     private boolean isOnSchedule(Attempt attempt) {
