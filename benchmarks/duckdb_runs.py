@@ -135,6 +135,7 @@ def start_duckdb(benchmark: Benchmark, fleet: Fleet) -> Iterator[DuckDbProcess]:
         try:
             for setting in (
                 "autoinstall_known_extensions = false",
+                "autoload_known_extensions = false",
                 f"threads = {fleet.worker_count * fleet.core_count}",
                 f"memory_limit = '{fleet.worker_count * fleet.heap_mb}MiB'",
                 f"temp_directory = {quote_path(data_directory / 'spill')}",

@@ -1,4 +1,4 @@
-# JIT warm-up, and why operators are not specialized
+# JIT warm-up
 
 ## Problem
 
@@ -44,7 +44,7 @@ not large workers or a four-hour job, which were not measured.
 Codecs are generated per record type, but operators are shared classes. The first design cloned each operator's class, to keep call
 sites monomorphic and let escape analysis remove rows. It was not built, so this is an estimate: a few nanoseconds per call on 555
 million rows is about 10 CPU seconds in total, whereas one more second of compilation per worker is 24. Measure it again for
-long-running jobs on large workers, where compilation is negligible.
+long-running jobs on large workers, where compilation is negligible. Release 0.5.0 [does so](specialized-operators.md).
 
 ## Real workers, and a cache of their own
 
@@ -75,3 +75,34 @@ its first task was not measured.
 Limited inlining costs warm code. A shuffle of 17-byte rows took 66 and 57 ns per row (map and reduce side), against 43 and 32 with
 default inlining, in one run each. On the pipeline under load, default inlining with high thresholds took 18.7, 26.3 and 27.8 s, against
 19.6, 21.2 and 24.4 s, with about twice the C2 time.
+
+## Limits that follow the job (0.5.0)
+
+Users had to restore HotSpot's inlining limits for long jobs, and workers with over two cores never had the low ones. On three cores, the one C2 thread was busy for a whole short job,
+and a third of the task time was in interpreted or profiled code. Measured worker CPU-seconds for a first job of 2M pairs on 1 × 3, with the variants side by side on a loaded machine, once each:
+
+| Flags | Total | C2 |
+| --- | ---: | ---: |
+| HotSpot's | 67.6 | 14.4 |
+| Thresholds ten times higher | 61.5 | 8.4 |
+| That, and low inlining limits | 52.8 | 4.8 |
+
+Warm, specialized code lost 2% to 8% with the low limits. So every worker starts with them, and `InliningLimits` raises them once a job's tasks have run for 5 minutes in the JVM.
+A replacement worker therefore compiles little at first. Code that is compiled by then keeps its low limits. **The gain of raising them was not measured on a long job.**
+
+| Way to change the limits | Outcome |
+| --- | --- |
+| `HotSpotDiagnosticMXBean`, compiler directives | Neither can set these flags. |
+| A new JVM for a long job | Not built: it discards the compiled code, and the leader would have to predict the length. |
+| **Writing the flags' variables**, found through the tables for the serviceability agent | Built. C2 reads them for each compilation. A failure only logs a warning. |
+
+**The high thresholds were a mistake on several cores.** They went to all workers at first. On a quiet 32-vCPU EPYC VM, the warm pipeline on 3 × 8 then took 694 CPU-seconds against 552 in 0.4.0,
+together with [too much specialization](specialized-operators.md#when-it-pays). The copiers of tiny datasets took 3 to 8 s each. The probable cause is that parallel threads contend for the counters of profiled code.
+The loaded machine had hidden this, because its threads rarely run at the same time. The thresholds are high only on one or two cores again.
+
+| Further flag, on 1 × 3 with high thresholds | First job | Second job | Outcome |
+| --- | --- | --- | --- |
+| Thresholds × 0.1 for the package of the generated codecs | 51.5 → 49.9 | 38.9 → 37.1 | Kept |
+| `TypeProfileLevel=0` | 49.0 → 48.0 | 33.6 → 34.6 | No gain |
+| That, without profiles of casts and inlined calls | 49.0 → 49.3 | 33.6 → 36.2 | No gain |
+| A young generation of 32 MB, to stay in the cache | 49.0 → 54.1 | 33.6 → 41.9 | Slower |
