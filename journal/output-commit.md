@@ -78,13 +78,15 @@ the damage that the digest is for. Verifying while parsing would need digests of
 Measured on a local cluster with 30 ms per request and a load average of 180 on 32 cores. The job writes `range(1024)` as text once or eight times. Its parts
 have 30 kB, not the 30 MB of the 31 GB job, but the request log shows no read of a part, also after the failover.
 
-| Files | Leader | Seconds, each run | Requests |
+| Files | Leader | Seconds, with four listings before the manifest | With two |
 | --- | --- | --- | --- |
-| 1,024 | stays | 3.2 (the cluster's first job), 2.0, 1.7, 1.9 | 35 |
-| 8,192 | stays | 5.1 | 84 |
-| 1,024 | killed 0.1 s after the last upload | 4.4, 5.6, 4.6 | 130 to 160 |
+| 1,024 | stays; the cluster's first job | 3.2 | 1.8 |
+| 1,024 | stays | 2.0, 1.7, 1.9 | 1.2, 1.2, 1.1 |
+| 8,192 | stays | 5.1 | 3.0 |
+| 1,024 | killed 0.1 s after the last upload | 4.4, 5.6, 4.6 | 3.2, 3.5, 4.4 |
 
-The attempts were listed four times, at one sequential request per 1,000 files. The deciding leader now skips the second listing.
+A listing takes one sequential request per 1,000 files. The two that remain precede the decision and the PUT. The listing after the PUT, described above, is now made only if no quorum confirms the leader.
+With all five listings, the real job of 31 GB on 100 machines and 17 shards took 3.9 s from its last task to its end.
 
 ## Timeouts
 

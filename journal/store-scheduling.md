@@ -36,6 +36,9 @@ Simulated on 100 workers. The simulator has neither the jar nor repeated request
 | Also sinks first | 306.7 s | 394.6 s | 101 GB |
 | Also deferred stages | 295.7 s | 385.2 s | 106 GB |
 
+On 100 real machines, the third row of the first table took **303 s, 1.18 times the ideal time**, against 389 s for 0.4.0. That build also had other changes, and no deferral.
+Its first stage took 13.5 s instead of 21.3 s, and its last 17.7 s instead of 54.8 s.
+
 ## Duplicates
 
 A task's time excludes its upload and its prefetch, so every wait for the cap looked like straggling.
@@ -82,6 +85,8 @@ of the main path, and is soon used up. So it is withheld.
   high for the fragments, but ranks the outputs correctly. The decision is made once per stage, because a later estimate would release it just before the sink.
 - Wrong guess: that only stages whose input stays in use anyway should wait. No stage of this pipeline qualifies. Keeping the input costs 5% more copies.
 - The first emulated run wrote for 26 s: deferred tasks of 10 s took the slots while the sink's tasks were fetching. The simulator had not shown that.
+- A serial side chain would lose its overlap with the main path. So a stage that is narrower than half of the slots is not deferred, nor one before a command. A long serial
+  Java function behind a wide aggregation still starts late.
 - With a fast store the rule gains nothing, and the side stages no longer fill short tails. The bound of 1% of the job's time per idle period limits that loss, and turns the rule off in short jobs.
 
 The first stage has no counterpart: the other sources and their consumers are 0.5 s of work, and the second stage needs the whole shuffle.
@@ -100,3 +105,4 @@ unknown: the checkpoints' throughput is only a lower bound, far below what S3 gi
 - Named files are written in their tasks' slots.
 - The copies of reused parts start only after the last task.
 - Jobs with branches defer no stage.
+- Under `crash`, a checkpoint took 4 s of the cap during the last stage of an emulated run.

@@ -37,6 +37,7 @@ public final class StageDeferral {
     private final Map<StageRun, StageRun> writersByStage = new HashMap<>();
 
     private long lastBusyMicros;
+    private int slotCount;
     private boolean isFleetIdle;
 
     StageDeferral(JobRun job) {
@@ -49,6 +50,8 @@ public final class StageDeferral {
         return writer != null
                 && !writer.isResolved()
                 && !stage.isCompleted()
+                // A narrow stage cannot use the idle slots, and would then run by itself.
+                && 2 * stage.partitions.size() > slotCount
                 && !isFleetIdle
                 && job.diskSchedule.firstStage == null;
     }
@@ -70,6 +73,7 @@ public final class StageDeferral {
 
     /** Call before each round of leases. */
     public void observeLoad(int slotCount, long nowMicros) {
+        this.slotCount = slotCount;
         int load = job.load;
         for (StageRun stage : writersByStage.keySet()) {
             load -= stage.demand.coreCount() * stage.attempts.size();
@@ -143,12 +147,18 @@ public final class StageDeferral {
                 && !stage.writesOutput();
     }
 
-    /** Returns the size of the largest output that depends on {@code origin}. */
+    /**
+     * Returns the size of the largest output that depends on {@code origin}. It is infinite behind
+     * a command, of which one task can outlast all other work.
+     */
     private static double findLargestOutput(
             List<StageRun> stages, StageRun origin, double[] sizes) {
         double[] largestSizes = new double[stages.size()];
         for (StageRun stage : stages.reversed()) {
-            largestSizes[stage.index] = stage.writesOutput() ? sizes[stage.index] : 0;
+            largestSizes[stage.index] =
+                    stage.hasCommand()
+                            ? Double.POSITIVE_INFINITY
+                            : stage.writesOutput() ? sizes[stage.index] : 0;
             for (StageRun consumer : stage.consumers) {
                 largestSizes[stage.index] =
                         Math.max(largestSizes[stage.index], largestSizes[consumer.index]);

@@ -22,6 +22,8 @@ class StageDeferralTest {
 
     private final ScriptedCluster cluster = new ScriptedCluster();
 
+    private int sideTaskCount = WORKER_COUNT;
+
     /** Finishes the source after 1,000 s. The second reader has the index {@code chainLength}. */
     private void startJob(int chainLength, RunBoundaries readerBoundaries) {
         for (int workerId = 1; workerId <= WORKER_COUNT; workerId++) {
@@ -40,11 +42,11 @@ class StageDeferralTest {
         cluster.finishStagesBefore(1);
     }
 
-    private static Stage.Builder addStage(
+    private Stage.Builder addStage(
             StageGraph.Builder graph, int inputIndex, OutputKind outputKind) {
         Stage.Builder stage = graph.addStagesBuilder();
         stage.addInputsBuilder().setStageIndex(inputIndex).setKind(InputKind.INPUT_KIND_SHUFFLE);
-        return stage.setName("side").setOutputKind(outputKind).setFixedTaskCount(WORKER_COUNT);
+        return stage.setName("side").setOutputKind(outputKind).setFixedTaskCount(sideTaskCount);
     }
 
     private List<Lease> listLeases(int stageIndex) {
@@ -86,6 +88,27 @@ class StageDeferralTest {
         assertThat(listLeases(4)).isEmpty();
 
         cluster.advanceTime(2 * SECOND_MICROS);
+        assertThat(listLeases(4)).isNotEmpty();
+    }
+
+    @Test
+    void defersNoNarrowStage() {
+        sideTaskCount = 1;
+        startJob(4, RunBoundaries.RUN_BOUNDARIES_NONE);
+        cluster.finishTask(1);
+
+        assertThat(listLeases(4)).isNotEmpty();
+    }
+
+    @Test
+    void defersNoStageBeforeACommand() {
+        StageGraph.Builder options = StageGraph.newBuilder();
+        for (int index = 0; index < 6; index++) {
+            options.addStageIdentitiesBuilder().setHasCommand(index == 5);
+        }
+        cluster.graphOptions = options.build();
+        startJob(4, RunBoundaries.RUN_BOUNDARIES_NONE);
+
         assertThat(listLeases(4)).isNotEmpty();
     }
 
