@@ -216,6 +216,30 @@ class DialectTest {
                 .containsOnlyOnce("window by");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "JOIN large ON i = a",
+                "LEFT JOIN large ON i = b AND i > c",
+                "JOIN large ON i < a + 3 AND c < i + 2",
+                "WHERE a IN (SELECT i FROM large)",
+                "WHERE NOT EXISTS (SELECT 1 FROM large WHERE i = b AND i <> c)"
+            })
+    void shufflesTheJoinsOfLargeTables(String join) throws Exception {
+        String query =
+                "WITH large AS (SELECT i FROM generate_series(1, 1000000) g(i) WHERE i + 0 <> 3) SELECT id, a, count(*) FROM t1 "
+                        + join
+                        + " GROUP BY 1, 2";
+        if (join.startsWith("JOIN")) {
+            query =
+                    query.replace(
+                            "FROM t1", "FROM (SELECT t1.* FROM t1, generate_series(1, 25000)) t1");
+        }
+
+        assertThat(checker.compileScript(query, Map.of()).explainPlans()).contains("shuffled");
+        checker.assertSameRows(query);
+    }
+
     /** The partition exceeds the memory budget, so each cursor reads it from disk. */
     @Test
     void computesWindowsOverAPartitionOnDisk() throws Exception {

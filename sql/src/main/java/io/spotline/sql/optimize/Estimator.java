@@ -100,8 +100,9 @@ public final class Estimator {
     /** Returns whether every worker should load the right side. A wrong guess costs only time. */
     public boolean prefersBroadcast(Plan.Join join) {
         double rightCount = estimateRowCount(join.right());
+        JoinCondition condition = JoinCondition.analyzeJoin(join);
         return join.kind() != Plan.JoinKind.FULL
-                && (JoinCondition.analyzeJoin(join).keys().isEmpty()
+                && ((condition.keys().isEmpty() && condition.overlap().isEmpty())
                         || rightCount
                                 <= Math.min(
                                         SMALL_ROW_COUNT
