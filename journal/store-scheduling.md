@@ -39,6 +39,9 @@ Simulated on 100 workers. The simulator has neither the jar nor repeated request
 On 100 real machines, the third row of the first table took **303 s, 1.18 times the ideal time**, against 389 s for 0.4.0. That build also had other changes, and no deferral.
 Its first stage took 13.5 s instead of 21.3 s, and its last 17.7 s instead of 54.8 s.
 
+With deferral, and other changes of this release, the emulated fleet of 25 workers with 4 slots took 274 s (1.11 times the ideal time) instead of 370 s. Under `crash` with
+seed 4242 it took 329 s. There a checkpoint took 4 s of the cap during the last stage, so optional checkpoints now wait for a sink's uploads. Each is one run.
+
 ## Duplicates
 
 A task's time excludes its upload and its prefetch, so every wait for the cap looked like straggling.
@@ -87,7 +90,9 @@ of the main path, and is soon used up. So it is withheld.
 - The first emulated run wrote for 26 s: deferred tasks of 10 s took the slots while the sink's tasks were fetching. The simulator had not shown that.
 - A serial side chain would lose its overlap with the main path. So a stage that is narrower than half of the slots is not deferred, nor one before a command. A long serial
   Java function behind a wide aggregation still starts late.
-- With a fast store the rule gains nothing, and the side stages no longer fill short tails. The bound of 1% of the job's time per idle period limits that loss, and turns the rule off in short jobs.
+- With a fast store the rule gains nothing, and the side stages no longer fill short tails. A bound of 4% of the job's time per idle period limits that loss, which has not been measured.
+- That bound was 1% at first, also for the tables above. Under faults, a tail and a few short stages exceeded it, and the released stage ran to its end. Simulated with 1% and 4%:
+  371, 377 and 369 s against 367, 369 and 354 s on 400 workers under `steady`; 400 and 372 s against 387 and 370 s on 100 under `crash`.
 
 The first stage has no counterpart: the other sources and their consumers are 0.5 s of work, and the second stage needs the whole shuffle.
 
@@ -105,4 +110,3 @@ unknown: the checkpoints' throughput is only a lower bound, far below what S3 gi
 - Named files are written in their tasks' slots.
 - The copies of reused parts start only after the last task.
 - Jobs with branches defer no stage.
-- Under `crash`, a checkpoint took 4 s of the cap during the last stage of an emulated run.

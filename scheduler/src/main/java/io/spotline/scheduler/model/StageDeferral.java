@@ -29,7 +29,7 @@ public final class StageDeferral {
     private static final double MAX_RETENTION_FACTOR = 4;
 
     /** Deferred stages run once half of the slots were idle for this part of the job's time. */
-    private static final double MAX_IDLE_FRACTION = 0.01;
+    private static final double MAX_IDLE_FRACTION = 0.04;
 
     private final JobRun job;
 

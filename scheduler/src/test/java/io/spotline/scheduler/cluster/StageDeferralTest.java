@@ -84,7 +84,7 @@ class StageDeferralTest {
     void runsItEarlierIfTheFleetStaysIdle() {
         startJob(4, RunBoundaries.RUN_BOUNDARIES_NONE);
         listLeases(1).subList(1, WORKER_COUNT).forEach(lease -> cluster.finishTask(lease, 1));
-        cluster.advanceTime(9 * SECOND_MICROS);
+        cluster.advanceTime(41 * SECOND_MICROS);
         assertThat(listLeases(4)).isEmpty();
 
         cluster.advanceTime(2 * SECOND_MICROS);
