@@ -77,7 +77,7 @@ others reserve each quantum of 5 ms there, which is about 200 requests per secon
 Redistributing shares periodically would need no request on the data path, but could exceed or waste the cap between updates.
 
 Two shards lost 2 s to fixed shares (see above). For the 17 of the real fleet, the simulator gives 306 s with fixed shares and 290 s with one cap, on a later build.
-With the engine of 0.4.0 it had given 30 s.
+With the engine of 0.4.0 it had given 30 s. Release 0.4.0 itself, on 25 emulated workers and one cap, wrote the right output. Its last stage still sent 206 MB and took 64 s.
 
 ## Deferring stages
 
