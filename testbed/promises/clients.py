@@ -36,6 +36,7 @@ from promises.outputs import (
     MANIFEST_NAME,
     OUTER_SUFFIX,
     OutputReader,
+    list_failed_branches,
     list_files,
 )
 from promises.processes import list_live_processes
@@ -470,7 +471,10 @@ class Clients:
                 check=False,
             )
             for name, path in list_files(Path(directory, "output")).items():
-                if name != MANIFEST_NAME:
+                if name == MANIFEST_NAME:
+                    manifest = json.loads(path.read_bytes())
+                    download.failed_branches = list_failed_branches(manifest)
+                else:
                     download.files[name] = hashlib.sha256(path.read_bytes()).hexdigest()
         if result.returncode != 0:
             download.errors.append(f"spotline get failed: {result.stderr}")

@@ -5,6 +5,7 @@ import json
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from promises.branch_reference import SHEETS, find_wrong_branch_files
 from promises.counting_reference import COUNTING_JOB_KINDS, find_wrong_files
@@ -24,6 +25,10 @@ def list_files(directory: Path) -> dict[str, Path]:
         for path in directory.rglob("*")
         if path.is_file()
     }
+
+
+def list_failed_branches(manifest: dict[str, Any]) -> list[str]:
+    return [branch["name"] for branch in manifest.get("failedBranches", [])]
 
 
 class OutputReader:
@@ -63,9 +68,7 @@ class OutputReader:
                     f"the manifest is malformed: {manifest_content[:200]!r}"
                 )
             result.job_id = manifest["jobId"]
-            result.failed_branches = [
-                branch["name"] for branch in manifest.get("failedBranches", [])
-            ]
+            result.failed_branches = list_failed_branches(manifest)
             for file in manifest["files"]:
                 result.objects.append(file["object"])
                 content = read_file(file["object"])
