@@ -43,26 +43,68 @@ other, so lineage, division, failover and the worker's data path need no second 
 
 - **Protection.** Other branches keep the slots busy during a rebuild, so a loss costs slot time and no wall time of its own. `BranchPolicy` therefore judges each
   stage once, by expected lost slot time, and saves only gathered datasets: they are small, wait longest, and free every stage before them.
-- **Failures.** A command's failure counts against its branch unless its exit status or standard error shows a memory kill or a missing program. That is a heuristic.
+- **Failures.** A command's failure counts against its branch unless the exit status of one of its traced processes, or its standard error, shows a kill, a full disk or a missing program.
+  That is a heuristic, which errs toward failing the job: the tracer does not see who sent a signal, so a script that kills its own helper counts as killed.
 - **The example** calls variants per sample, and genotypes the gVCFs in the cohort. On one chromosome this gave the same 67 sites as joint calling, with one other genotype.
 
 ## The result cache
 
 | Part | Design |
 | --- | --- |
-| Catalog | Only the store: `caches/<name>/entries/<branch><key>-<version>-<bytes>`, `data/`, `dependencies/`, and one object per job in `uses/` with its keys. One listing serves the lookup, the reasons for misses and the collector. |
+| Catalog | The replicated state has one generation per cache. The store has `caches/<name>/<generation>/` with `entries/<branch><key>-<version>-<bytes>`, `data/`, `dependencies/`, and one object per job in `uses/` with its keys. An `index` object repeats small entries, which count only while they are listed. |
 | Key | `CacheKey` has one digest per cause, so a miss names its cause by a comparison with the newest entry of the same branch name. |
 | Shared datasets | The key has their input files. The entry has the digests of their partitions, which the scheduler compares once this job has computed them. That covers their code and their commands' dependencies. |
-| Hits | The lookup is part of the submission record. The verdict follows from it, `dependency_changes` and the shared stages' completions, so it needs no record. A hit's stages are adopted as those of a resumed job are. |
-| Saving | Gathered and nondeterministic stages are checkpointed, and the leader copies those objects and the output files within the store. Gathering, the commit and a failure wait for that, because each lets the sources be deleted. |
-| Damage | An object is verified when read, and rebuilt from lineage. The entry is discarded at the job's end, and the next job saves it again. |
+| Hits | The lookup is part of the submission record. The verdict follows from it, `dependency_changes` and the shared stages' completions, so it needs no record. A hit creates only *stand-ins* for its sinks and gathered stages. |
+| Spot checks | For each template stage that several hits have, one whole branch runs, chosen from the cheaper half by the job's id. A stage alone would need its inputs, which no entry has. After a difference, all branches run. |
+| Saving | Gathered stages are checkpointed, and the leader copies those objects and the output files within the store. Gathering, the commit and a failure wait for that, because each lets the sources be deleted. |
+| Damage | An object is verified when read. Its branch then runs and replaces the stand-ins, and the entry is discarded. |
+| Deletion | A `cache_deleted` record starts a new generation, and is acknowledged once it is in the decision log. No leader uses an earlier generation again. The collector confirms its leadership and the fence before and after it deletes descriptors, and only then deletes data. |
 
 Rejected: entries in the replicated state, which every snapshot would carry, and entries that point into their job's checkpoints, which would keep whole jobs alive.
 
+### Libraries and the sample sheet
+
+The code analysis cannot follow a library, so `define` could have passed it anything, and the key had every argument and loaded file. But a value reaches a function only by a capture,
+which the key has, or through a static field. So after the definition, the client digests the static fields of every initialized class of the jar. A hit needs that digest or the arguments to be equal.
+
+| Library that `define` uses | After an edit of the sheet |
+| --- | --- |
+| None, although functions call libraries; FastCSV, Guava, commons-lang3, commons-math3 | The digest is equal, so branches hit. |
+| Gson, Jackson | Their caches hold reflection objects or calendars, which cannot be digested, so all branches miss. |
+
+Not covered: logging libraries, the JDK's own global state apart from properties, locale and time zone, and whether a static field and a captured value are the same object.
+Rejected: link analysis, which reflection defeats, and recording the arguments of the calls from `define` into libraries, which needs instrumentation.
+
+## Measurements
+
+At 59aab5a5, on an idle machine with 32 vCPUs (AMD EPYC), once each. Two benchmarks ran at a time, on separate cores. The tools are Debian's bwa, samtools and bcftools.
+
+| Case | Command | Result | Target |
+| --- | --- | --- | --- |
+| 10,000 branches of 15 stages, tasks of 20 ms, 24 slots | `measure_branches.py growth --rounds 1`, on 12 cores | Submitted in 8.8 s; 93.4% busy; at most 1.88 GB resident in a coordinator that is sized for 4 GB | 30 s; 90%; 4 GB |
+| Against 1,000 branches | The same | Wall time 146.9 s ÷ 19.0 s = 7.7; submission 2.9 times; memory 3.0 times | 12 |
+| Second night, 100 samples of 20,000 pairs | `measure_branches.py nights --pairs 20000 --shape 6x3` | 160.1 s of 1,105.2 s per-sample compute time. Without the 14.0 s of the unchanged night's spot check, 13.2%: missed. A sample takes 14.6 s on new JVMs, against a mean of 11.1 s. | 12% |
+| Unchanged night | The same | 104 hits and one spot check, in 6.1 s | |
+| A truncated FASTQ and a crashing bwa | The same | Both are excluded, and the files equal those of a job without them or a cache. | |
+| A fifth of the entries damaged, then also under `crash` (12 revocations) | The same | 27 and 23 branches ran, none failed, and the files are equal. | |
+| 100 samples of 50,000 pairs, 24 cores | `measure_sequencing.py --samples 100 --pairs 50000 --cases lineage crash` | 139.7 s = 1.68 times the tools' 1,992 CPU-s ÷ 24, and 156.0 s = 1.88 under `crash`: both missed | 1.10; 1.30 |
+
+In the last case the slots were 97% busy, so scheduling is not the cause. The eight workers' JVMs used 869 CPU-s, 393 of them in tasks' threads, beside MinIO and three coordinators on the same cores.
+A ratio of 1.10 needs about a fifth of that, or tools that take longer per read, as bwa does on a human genome.
+
+The simulator's night (`simulate --branches 1000 --sample 8`) has an ideal of 8,000 s. It takes 8,327 s with `--trace none`, and 9,249 s with `--trace crash` (1,356 revocations, no failed branch).
+Both copy 26 to 31 TB between workers.
+
+### 100,000 hits
+
+On a machine at a load of 100 to 250, the client needed 55 CPU-s to define 100,100 branches twice, for the plan and for their identities. The leader had 2.9 GB resident.
+It spent about 55 CPU-s on 100,100 local globs, of which the mount table, a second expansion and a 256 KiB buffer per file were over half, and are now avoided.
+Two loops of each scheduling pass visited all restores and all inputs of the gathering task, and now resume where they stopped.
+
 ## Open
 
-- A hit creates all stages of its branch, at about 4 KB each, and its entry counts toward the plan's 64 MiB. So 100,000 cached branches do not fit; further entries count as misses.
-  A hit should create only its stored stages, and the submission should refer to a lookup in the store.
-- No hit is computed again as a spot check. Retained jobs and caches have separate catalogs. Dependency records are deleted only with their cache.
-- A worker reports all files that a function has read in its JVM, also for other branches. That can only cause misses.
-- The simulator and the promise checker know neither branches nor caches. `LocalRunner` excludes no branch.
+- Retained jobs and caches have separate catalogs. They share identities, dependency records and the adoption of stages. A retention must end atomically with a job's record,
+  and 100,000 entries must stay out of snapshots, so one catalog would have to move the retained stages into the store.
+- The leader saves about 70 branches of 15 empty stages per second. Restores are limited to two per worker, whatever their size.
+- 100,000 paired samples with two lanes exceed the limit of 250,000 input files.
+- Dependency records are deleted only with their cache. A worker reports all files that a function has read in its JVM, also for other branches, which can only cause misses.

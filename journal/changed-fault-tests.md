@@ -177,3 +177,8 @@ These have been repaired since:
 | `FrozenReleaseIT` | The jobs of 0.4.0 finish from Raft storage and their checkpoints, with the earlier assertions. Those of older releases restart, so they finish only from the decision log, in which the test can pin the extracted input. |
 | `FrozenRetentionIT` | It opens the data of 0.3.0 and of 0.4.0. |
 | The scanner's cases | `CommandObserverTest` edits a huge file in place, also with a restored time. `DependencyStoreTest` has two versions of a file in one stage, and a damaged record. [Absent paths](command-tracing.md) are stored as text by design. |
+| The checker's `no_rollback` | The fault `output_damage` names the damaged outputs, and excuses only the stages that feed them. |
+| `BranchesIT.reusesUnchangedBranchesOfCache` | It requires no attempt in a cached branch, and bounds the recomputed time by the other attempts. |
+
+The checker's seeds with caches have two exemptions. An unfinished upload under `caches/` does not fail `cleanup`, because the collector aborts it minutes later; no test covers that abort.
+The time until a stage is covered by copies is not checked in jobs with branches, whose policy leaves stages without copies.
