@@ -73,13 +73,29 @@ Simulated wall seconds with `--network overlay --cold-start 3s`, one night per f
 | --- | --- | --- | --- | --- | --- | --- |
 | Weighted | 100 × 1 | none | 292 | 290 | 6 | 4 |
 | Weighted | 100 × 1 | `crash`, seeds 1 and 2 | 392, 403 | 400, 372 | 22, 24 | 16, 16 |
+| Weighted | 800 × 1 | none | 387 | 329 | 59 | 20 |
+| Weighted | 800 × 1 | `steady`, S = 39 | 481 | 392 | 107 | 45 |
 | Weighted | 48 × 8 | none | 296 | 291 | 11 | 7 |
 | Weighted | 48 × 8 | `crash` | 529, 506 | 489, 481 | 59, 29 | 29, 28 |
 | Unweighted, 144 GB | 100 × 1 | none | 140 | 139 | 8 | 8 |
 | Unweighted, 144 GB | 100 × 1 | `peak` | 319, 329 | 303, 313 | 31, 31 | 18, 25 |
 | HashChain | 100 × 1 | `crash` | 737, 718 | 718, 700 | 36, 32 | 24, 18 |
 
-The moment of a burst moves one night by 30 s, which explains the one loss.
+The moment of a burst moves one night by 30 s, which probably explains the one loss.
+
+On the [emulated fleet](weighted-nightly.md) of 100 workers under `crash` (measured, time-scaled, one run each at a load average of 50 to 190), the tails of stages 7, 8, 12, 16, 17,
+38, 39, 46 and 55 fell from 23.4 to 9.2 s, with the same output. That build had offsets, backups and groups, and also this release's other changes.
+
+Measured on 2 workers of 8 slots, with one task over stored records whose function sleeps for 64 s in all, old and new side by side:
+
+| Records | Ordinals | Offsets |
+| --- | --- | --- |
+| 16 of 4 s | 5.7, 6.5, 5.7, 5.5 s | 6.7, 6.4, 6.1, 6.7 s |
+| 200,000, of which 1,000 adjacent ones take all the time | 17.3, 19.9, 8.2, 9.5 s | 7.2, 7.7, 7.6, 8.5 s |
+| 160, two of them 50,000 times as large as the others | 6.3 s | 6.5 s |
+| 16 of 1.2 MB | 10.3 s | 10.6 s |
+
+So a task of few records loses about 0.6 s, probably to its extracts and to the bound on their readers.
 
 ## Not built
 
@@ -91,6 +107,8 @@ The moment of a burst moves one night by 30 s, which explains the one loss.
 ## Open
 
 - A short stage with much data, such as 17, is still divided on early estimates, and its heads then wait 1 to 2 s for pieces.
+- A range that is still fetching can lose its slot to a queued task of a less urgent stage, and then waits for that whole task.
+- Under faults, a tail and a few short stages can release a [deferred stage](store-scheduling.md) early. A bound of 4% of the job's time instead of 1% gained 7 s on average in six simulated nights.
 - A lost range has no extract, so its first attempt fetches the task's whole input.
 - With `--cold-start 3s`, a job's own bill ratio was up to 7% too low for indivisible stages (simulated), because it takes the tails of new JVMs for those of a run without faults.
   Counting a replacement's first fetch as absence, and its first tasks' excess over the mean as lost, removed only 1.2 of 7.4 points.
