@@ -32,7 +32,7 @@ The copy remains wherever job code follows the cut, such as a key function or a 
 | Hidden copies whose functions are constants | Not built. Each round of a loop and each branch would need copies of its own. |
 | **Hidden copies per combination of argument classes** | Built. The same Java source is the shared and the specialized operator. A copy's type profile is monomorphic, and SQL's generated functions are inlined like any other. |
 
-The price is that templates are instantiated by reflection, so javac does not check their constructors' arguments. The tests run each divided job with specialized operators,
+The price is that templates are instantiated by reflection, so javac does not check their constructors' arguments. The tests specialize half of the attempts of each divided job,
 and compare its digests with those of the shared ones.
 
 ## When it pays

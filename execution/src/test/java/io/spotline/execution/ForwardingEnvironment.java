@@ -5,6 +5,7 @@ import io.spotline.execution.task.OutputStore;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.partition.Compression;
 import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.TaskSpec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
@@ -64,10 +65,21 @@ abstract class ForwardingEnvironment implements TaskEnvironment {
         return environment.getCompression();
     }
 
-    /** Tests that compare a divided job with a plain one then also cover specialized operators. */
     @Override
     public long getMinSpecializedRecordCount() {
-        return 0;
+        return environment.getMinSpecializedRecordCount();
+    }
+
+    /**
+     * Returns a {@link #getMinSpecializedRecordCount} that specializes the operators of about half
+     * of all attempts, so that a task has files of both kinds.
+     */
+    static long chooseMinSpecializedRecordCount(TaskSpec spec) {
+        long bits =
+                spec.getRange().getFirst()
+                        ^ spec.getRange().getEnd()
+                        ^ spec.getKey().getPartitionIndex();
+        return Long.bitCount(bits) % 2 == 0 ? 0 : Long.MAX_VALUE;
     }
 
     @Override

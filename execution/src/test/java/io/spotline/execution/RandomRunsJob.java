@@ -191,6 +191,11 @@ public final class RandomRunsJob extends RandomlyDividedJob {
             this.stage = stage;
         }
 
+        @Override
+        public long getMinSpecializedRecordCount() {
+            return chooseMinSpecializedRecordCount(task);
+        }
+
         /** Returns no slices for an input without runs. */
         private List<Slice> listSlices(int inputIndex) {
             InputRange range = task.getInputs(inputIndex);
@@ -249,6 +254,11 @@ public final class RandomRunsJob extends RandomlyDividedJob {
             this.boundaryCount = boundaryCount;
             this.pieces = pieces;
             gate = new PositionGate(this.spec);
+        }
+
+        @Override
+        public long getMinSpecializedRecordCount() {
+            return chooseMinSpecializedRecordCount(spec);
         }
 
         List<Run> runAttempt() throws TaskFailedException {

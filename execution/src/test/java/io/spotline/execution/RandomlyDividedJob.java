@@ -161,6 +161,7 @@ public class RandomlyDividedJob implements LoadedJob {
     }
 
     private final class Attempt extends ForwardingEnvironment implements RangeEnvironment {
+        final TaskSpec spec;
         final Path outputFile;
         final PositionGate gate;
         final List<StoredPiece> pieces;
@@ -175,7 +176,13 @@ public class RandomlyDividedJob implements LoadedJob {
             super(environment);
             this.outputFile = outputFile;
             this.pieces = pieces;
+            this.spec = spec;
             gate = new PositionGate(spec);
+        }
+
+        @Override
+        public long getMinSpecializedRecordCount() {
+            return chooseMinSpecializedRecordCount(spec);
         }
 
         void requestBoundary() {
