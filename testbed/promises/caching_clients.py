@@ -65,14 +65,14 @@ class CachingClients(Clients):
                 api.retry_call(self.is_expired, "delete_cache", route)
 
     def run_fault_free_jobs(self) -> None:
-        """Run the same night twice with a new cache."""
+        """With a new cache, run the same night twice, and two nights between which a file changes."""
         api = self.create_api_client()
-        for index in range(2):
+        for index, kind in enumerate(2 * ["branches_first"] + [*MUTABLE_JOB_KINDS]):
             self.start_fault_free_period()
             key = f"{FAULT_FREE_KEY_PREFIX}night{index}"
             submission = Submission(
                 key,
-                "branches_first",
+                kind,
                 f"s3://output/{key}",
                 "adaptive",
                 1,
