@@ -100,11 +100,14 @@ Both copy 26 to 31 TB between workers.
 On a machine at a load of 100 to 250, the client needed 55 CPU-s to define 100,100 branches twice, for the plan and for their identities. The leader had 2.9 GB resident.
 It spent about 55 CPU-s on 100,100 local globs, of which the mount table, a second expansion and a 256 KiB buffer per file were over half, and are now avoided.
 Two loops of each scheduling pass visited all restores and all inputs of the gathering task, and now resume where they stopped.
+Before these changes the submission took about 115 s, against a target of 60 s to the first task, and the job was cancelled during its restores. It has not been measured since; `measure_branches.py hits` needs about 30 minutes.
 
 ## Open
 
 - Retained jobs and caches have separate catalogs. They share identities, dependency records and the adoption of stages. A retention must end atomically with a job's record,
   and 100,000 entries must stay out of snapshots, so one catalog would have to move the retained stages into the store.
 - The leader saves about 70 branches of 15 empty stages per second. Restores are limited to two per worker, whatever their size.
+- The checker's `failover` failed once, with seed 23008 and a mutant of the cache's key: a sink task that had ended while all coordinators were paused started again 90 ms after they resumed.
+  The output was right. A speculative duplicate that precedes the queued report is the probable cause.
 - 100,000 paired samples with two lanes exceed the limit of 250,000 input files.
 - Dependency records are deleted only with their cache. A worker reports all files that a function has read in its JVM, also for other branches, which can only cause misses.
