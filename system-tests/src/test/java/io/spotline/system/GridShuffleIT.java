@@ -47,6 +47,7 @@ class GridShuffleIT extends WorkerFaultFixture {
                 () ->
                         listStageFiles(1).stream().map(Path::getParent).distinct().count()
                                 >= WORKER_COUNT / 2);
+        waitUntil("every worker has shards", () -> listWorkersWithShards().size() == WORKER_COUNT);
         waitUntil(
                 "all shards have been sent",
                 () -> {
@@ -54,6 +55,14 @@ class GridShuffleIT extends WorkerFaultFixture {
                     Thread.sleep(SHARD_IDLE_TIME);
                     return sumShardBytes() == shardBytes;
                 });
+    }
+
+    private List<Path> listWorkersWithShards() throws IOException {
+        return listFiles(".shards").stream()
+                .filter(file -> file.toFile().length() > 0)
+                .map(Path::getParent)
+                .distinct()
+                .toList();
     }
 
     private long sumShardBytes() throws IOException {
@@ -144,6 +153,7 @@ class GridShuffleIT extends WorkerFaultFixture {
 
     @Test
     void survivesCorruptShardsOnEveryRelayAndTheLossOfAProducer() throws Exception {
+        assertThat(listWorkersWithShards()).hasSize(WORKER_COUNT);
         for (Path file : listFiles(".shards")) {
             Files.write(file, new byte[(int) Files.size(file) / 2], StandardOpenOption.WRITE);
         }

@@ -59,6 +59,7 @@ class BlockEncoderTest {
             assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.BIT_PACKED);
 
             encodeBlocks(() -> generateSymbols(1001));
+            assertThat(encodeBlock(generateSymbols(8001))).isLessThan(8001 / 2);
             assertThat(encoder.getLastEncoding()).isEqualTo(BlockEncoding.ZSTD);
         }
     }
