@@ -9,7 +9,7 @@ public enum PolicyKind {
     ADAPTIVE,
     /** Like {@link #ADAPTIVE}, but no stage is striped. */
     ADAPTIVE_DIRECT,
-    /** Like {@link #ADAPTIVE}, but every shuffle is striped, whatever its size and the fleet's. */
+    /** Like {@link #ADAPTIVE}, but every stage that can have a grid gets one. */
     ADAPTIVE_GRID,
     /** No copies and no checkpoints. */
     LINEAGE,

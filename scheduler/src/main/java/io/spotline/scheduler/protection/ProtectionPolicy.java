@@ -146,29 +146,25 @@ final class ProtectionPolicy {
         }
         PolicyKind policy = stage.job.policy;
         int workerCount = costs.model.getWorkerCount();
-        boolean isShuffled = stage.outputEdges.stream().allMatch(Edge::isShuffle);
-        boolean isLarge =
-                workerCount >= MIN_GRID_WORKER_COUNT
-                        && costs.size.storedBytes() >= MIN_GRID_BYTES_PER_WORKER * workerCount;
-        boolean isAllowed;
-        if (policy == PolicyKind.ADAPTIVE_DIRECT || policy.getFixedCopyCount() > 0) {
-            isAllowed = false;
-        } else if (!isShuffled) {
-            // Its shards are no hop of a shuffle, so they can wait for its measured size.
-            isAllowed =
-                    isLarge
-                            && policy.isAdaptive()
-                            && stage.branch == null
-                            && stage.results.count > 0
-                            && stage.isFrontier()
-                            && stage.outputEdges.stream().noneMatch(Edge::isShuffle);
-        } else {
-            isAllowed =
-                    !stage.isCompleted()
-                            && (policy == PolicyKind.ADAPTIVE_GRID
-                                    ? workerCount >= MIN_FORCED_GRID_WORKER_COUNT
-                                    : isLarge);
-        }
-        return isAllowed ? GridPlacement.chooseColumnCount(workerCount) : 0;
+        boolean isLargeEnough =
+                policy == PolicyKind.ADAPTIVE_GRID
+                        ? workerCount >= MIN_FORCED_GRID_WORKER_COUNT
+                        : workerCount >= MIN_GRID_WORKER_COUNT
+                                && costs.size.storedBytes()
+                                        >= MIN_GRID_BYTES_PER_WORKER * workerCount;
+        boolean isShuffleHop =
+                !stage.isCompleted() && stage.outputEdges.stream().allMatch(Edge::isShuffle);
+        // Shards that are no hop of a shuffle can wait for the stage's measured size.
+        boolean isProtectionOnly =
+                policy.isAdaptive()
+                        && stage.branch == null
+                        && stage.results.count > 0
+                        && stage.isFrontier()
+                        && stage.outputEdges.stream().noneMatch(Edge::isShuffle);
+        boolean mayHaveGrid =
+                policy != PolicyKind.ADAPTIVE_DIRECT && policy.getFixedCopyCount() == 0;
+        return mayHaveGrid && isLargeEnough && (isShuffleHop || isProtectionOnly)
+                ? GridPlacement.chooseColumnCount(workerCount)
+                : 0;
     }
 }
