@@ -27,8 +27,10 @@ class ProtectionPolicyTest {
     private JobRun job = createJob(InputKind.INPUT_KIND_NARROW);
     private RevocationRates rates = BURSTY;
     private int workerCount = 100;
+    private int inputCopyCount = 1;
     private double totalLossRate;
     private double bytesPerWorkerSecond = Double.POSITIVE_INFINITY;
+    private double copyBacklogBytes;
     private double diskBudgetBytes = 1e12;
     private double storeBytesPerSecond = 200e6;
 
@@ -124,11 +126,35 @@ class ProtectionPolicyTest {
                 .isCloseTo(25.005, withinPercentage(0.001));
     }
 
+    @Test
+    void makesOnlyASecondCopyBehindALongBacklog() {
+        workerCount = 10;
+        bytesPerWorkerSecond = 100e6;
+        assertThat(chooseOnWorkers().copyCount()).isGreaterThan(2);
+
+        copyBacklogBytes = 100e9;
+
+        assertThat(chooseOnWorkers().copyCount()).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void expectsLessDelayFromLossesBehindAProtectedInput() {
+        rates = STEADY;
+        double unprotectedSeconds =
+                assessSecondStage().estimateCostSeconds(Protection.createCopies(1));
+
+        job = createJob(InputKind.INPUT_KIND_NARROW);
+        inputCopyCount = 2;
+
+        // The rebuild has one level instead of two.
+        assertThat(assessSecondStage().estimateCostSeconds(Protection.createCopies(1)))
+                .isCloseTo(unprotectedSeconds / 2, withinPercentage(5));
+    }
+
     private Protection chooseOnWorkers() {
         return ProtectionPolicy.chooseProtection(assessSecondStage(), false);
     }
 
-    /** The first stage has one copy. */
     private StageCosts assessSecondStage() {
         CostModel model =
                 new CostModel(
@@ -137,7 +163,7 @@ class ProtectionPolicyTest {
                         new CopyCost(20e-9, 1e-3, bytesPerWorkerSecond),
                         0,
                         true,
-                        0,
+                        copyBacklogBytes,
                         diskBudgetBytes,
                         storeBytesPerSecond,
                         20,
@@ -145,7 +171,8 @@ class ProtectionPolicyTest {
                         0);
         Exposures.updateExposures(job.stages.get(1), model);
         Exposures.updateExposures(job.stages.get(0), model);
-        new StageCosts(job.stages.get(0), model).updateRisks(Protection.createCopies(1));
+        new StageCosts(job.stages.get(0), model)
+                .updateRisks(Protection.createCopies(inputCopyCount));
         return new StageCosts(job.stages.get(1), model);
     }
 

@@ -9,11 +9,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LayoutChoiceTest {
     /**
-     * The source's first results precede all traffic. One copy costs 0.2% of its work at 2 s per
-     * GB, and 20% at 200 s.
+     * The source's first results precede all traffic. One copy costs 4% of its work at 20 s per GB,
+     * and 12% at 60 s.
      */
     @ParameterizedTest
-    @CsvSource({"2e-9, true", "200e-9, false"})
+    @CsvSource({"20e-9, true", "60e-9, false"})
     void stripesASourceOnlyIfTheMeasuredNetworkIsCheap(
             double cpuSecondsPerByte, boolean expectsStripes) {
         NetworkProfile network =
