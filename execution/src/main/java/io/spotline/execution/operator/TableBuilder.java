@@ -19,6 +19,9 @@ final class TableBuilder<V> {
     /** The approximate heap cost of a record's index, beyond its key. */
     private static final int RECORD_OVERHEAD_BYTES = 64;
 
+    /** A sort holds the encoding of a record too, and a stage can have several tables. */
+    private static final int ROW_BYTES_FACTOR = 2;
+
     /** The result of {@code encodeKey} needs only the key. */
     record Encoding<V>(
             EntryLayout layout,
@@ -64,7 +67,7 @@ final class TableBuilder<V> {
                     RECORD_OVERHEAD_BYTES
                             + (record instanceof ResponseCodec.AbsentKey
                                     ? 0
-                                    : HeapSizes.estimateBytes(record));
+                                    : ROW_BYTES_FACTOR * HeapSizes.estimateBytes(record));
             EntryBuilder entry =
                     (sorter == null ? encoding.encodeKey : encoding.encodeEntry).apply(record);
             heapBytes += entry.getKeyLength();
