@@ -21,8 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** TPC-H and TPC-DS on small tables. benchmarks/compare_sql.py checks large ones. */
 class BenchmarkQueriesTest {
-    private static final double SCALE = 0.01;
-    // These queries of TPC-DS divide by zero at this scale.
+    // These queries of TPC-DS divide by zero at its scale.
     private static final Set<String> ZERO_DIVISOR_NAMES = Set.of("q12", "q90");
     private static final Map<BenchmarkSuite, QueryChecker> CHECKERS =
             new EnumMap<>(BenchmarkSuite.class);
@@ -33,7 +32,7 @@ class BenchmarkQueriesTest {
             Path directory = Files.createDirectory(root.resolve(suite.name()));
             QueryChecker checker = new QueryChecker(directory);
             CHECKERS.put(suite, checker);
-            for (String name : suite.writeTables(directory, SCALE)) {
+            for (String name : suite.writeTables(directory, getScale(suite))) {
                 checker.addView(name, name + "/*.parquet");
             }
         }
@@ -46,11 +45,15 @@ class BenchmarkQueriesTest {
         }
     }
 
+    private static double getScale(BenchmarkSuite suite) {
+        return suite == BenchmarkSuite.TPCH ? 0.02 : 0.01;
+    }
+
     static Stream<Arguments> listQueries() {
         return Stream.of(BenchmarkSuite.values())
                 .flatMap(
                         suite ->
-                                suite.loadQueries(SCALE).entrySet().stream()
+                                suite.loadQueries(getScale(suite)).entrySet().stream()
                                         .map(
                                                 query ->
                                                         Arguments.of(

@@ -77,6 +77,8 @@ enum BenchmarkSuite {
             BigDecimal fraction = new BigDecimal(0.0001 / scale, new MathContext(3));
             return loadResource("/io/trino/tpch/queries/" + name + ".sql")
                     .replace("0.0001", fraction.toPlainString())
+                    // Spark has no such literal.
+                    .replaceAll("(?i)decimal '([0-9.]+)'", "$1")
                     .replaceFirst("(?s)CREATE OR REPLACE VIEW (\\w+) AS(.*?);", "WITH $1 AS ($2)");
         }
         return loadResource("/tpcds/" + name + ".sql")
