@@ -31,3 +31,15 @@ Simulated on 400 workers, as wall seconds of fetching:
 | `steady` at S = 39, seeds 1 and 2 | 16.0, 19.0 | 12.5, 17.6 |
 
 Without faults, the job's time fell by the same 4 s. With faults, the tails' noise hides it.
+
+Measured on 400 machines without faults, one run each, as seconds of fetching:
+
+| Stage | 12 | 26 | 38 | 46 | 55 |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 4.6 | 1.2 | 2.0 | 1.1 | 0.9 |
+| With groups (3b3989e0) | 7.3 | 0.3 | 0.4 | 0.4 | 0.5 |
+
+## Open
+
+**Stage 12 became slower, and the cause is unknown.** Three workers were the slowest source of 76 to 143 readers each, which is more than a group. None of them had computed a file of the broadcast, so
+blaming that stage's wait on the broadcast may have been wrong. They may have served shuffle files or forwarded requests.

@@ -97,6 +97,17 @@ Measured on 2 workers of 8 slots, with one task over stored records whose functi
 
 So a task of few records loses about 0.6 s, probably to its extracts and to the bound on their readers.
 
+## On 400 machines
+
+Measured and time-scaled, one run each, with offsets, backups and groups but without the takeover, and with this release's other changes (3b3989e0). Tails in seconds:
+
+| Stage | 7 | 8 | 12 | 16 | 17 | 26 | 38 | 46 | 55 | The job, with its two ends |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0, `crash` | 7.7 | 4.1 | 2.7 | 7.3 | 5.1 | 4.9 | 2.6 | 4.6 | 6.5 | 85 |
+| Now | 2.9 | 1.5 | 2.4 | under 0.9 | 2.5 | 0 | 0.8 | 1.7 | 0.7 | 32 |
+
+Without faults, the job's tails fell from 40 to 19 s, most of that in the last stage. Its fetches stayed at 29 s: one slow holder delayed all readers of stage 4 by 7 s, and three delayed those of stage 12.
+
 ## Not built
 
 - **Consumers that start on finished runs.** A narrow consumer could, but its results may be accepted only once its input's digests are replicated. It would hide
@@ -106,6 +117,11 @@ So a task of few records loses about 0.6 s, probably to its extracts and to the 
 
 ## Open
 
+- **An attempt on a worker that is busy with traffic can be split again and again.** Each split's extracts slow it further, so its estimate stays long, and the parts are nearly empty. In simulated
+  HashChain nights on 100 workers, one task had 918 attempts and held its stage for 9 s. The simulator gives traffic strict priority; the most on real machines was 223 attempts.
+  A backoff between splits that yield no work, or a backup for such an attempt, has not been tried.
+- **The takeover (4baccb11) is doubtful.** It gained about 5 s on 400 simulated workers, which is one night's noise. In those HashChain nights, without `--cold-start`, it raised the tasks with over
+  300 attempts from 1, 1 and 2 to 6, 4 and 6. Tails grew by 7 to 33 s and fetches shrank by 13 to 19 s, for wall times of 768, 777 and 746 s against 738, 777 and 745 s. No real machine has run it.
 - A short stage with much data, such as 17, is still divided on early estimates, and its heads then wait 1 to 2 s for pieces.
 - A range that is still fetching can lose its slot to a queued task of a less urgent stage, and then waits for that whole task.
 - Under faults, a tail and a few short stages can release a [deferred stage](store-scheduling.md) early. A bound of 4% of the job's time instead of 1% gained 7 s on average in six simulated nights.
