@@ -128,17 +128,13 @@ public final class ProtectionReconciler {
                             / costs.model.getWorkerCount()
                             / grid.columnCount
                             / PARITY_BATCH_BYTES;
-            // A single batch would delay the stage's last tasks, so it follows the completion.
             copies.parityIntervalMicros =
-                    batchCount < 2
-                            ? Long.MAX_VALUE / 2
-                            : Math.max(
-                                    MIN_RUN_INTERVAL_MICROS,
-                                    (long)
-                                            (1e6
-                                                    * costs.workSeconds
-                                                    / Math.min(
-                                                            batchCount, MAX_PARITY_BATCH_COUNT)));
+                    Math.max(
+                            MIN_RUN_INTERVAL_MICROS,
+                            (long)
+                                    (1e6
+                                            * costs.workSeconds
+                                            / Math.clamp(batchCount, 1, MAX_PARITY_BATCH_COUNT)));
         }
         copies.needsParallelRepair =
                 Math.max(

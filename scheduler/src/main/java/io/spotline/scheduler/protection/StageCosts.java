@@ -27,8 +27,8 @@ final class StageCosts {
     /** The multiple of a refill's time by which a lost relay delays the tasks of its column. */
     private static final double REFILL_STALL_FACTOR = 15;
 
-    /** The time for which the readers of a direct stage wait for each lost or new holder. */
-    private static final double HOLDER_STALL_SECONDS = 1;
+    /** The time for which the readers of a direct stage wait for a lost holder. */
+    private static final double HOLDER_STALL_SECONDS = 0.2;
 
     /** The time by which the decoding of a lost file delays the end of a narrow consumer. */
     private static final double DECODING_STALL_SECONDS = 0.1;
