@@ -55,8 +55,25 @@ Two mistakes cost more than the change gains:
 - The policy counted a task's positions as records. When stored inputs got byte offsets as positions, nearly every stage was specialized. A compilation log showed
   59 compilations of copies of one decoder. `SpecializationTest` covers that.
 
+## On the quiet machine
+
+Wall seconds on 8 × 3 with default settings, alternating, in the order of the runs. The host stole CPU time during the first round. The suite's times are of each job's second run, at the larger size.
+**f427a2e3 has the first threshold**, and precedes the final JVM flags. The suite was not timed again on a quiet machine.
+
+| Job | 0.4.0 | f427a2e3 | The same, with low inlining limits and high thresholds |
+| --- | --- | --- | --- |
+| Nightly pipeline at `large`, new cluster | 41.4, 25.6, 25.1 | 33.8, 27.2, 26.0 | 26.6, 25.3, 25.1 |
+| `aggregation` | 2.01, 1.57, 1.53 | 2.12, 1.59, 1.59 | 2.03, 1.86, 1.77 |
+| `skewed-join` | 3.20, 1.95, 1.96 | 2.38, 2.33, 2.09 | 2.47, 2.34, 2.19 |
+| `iterative-join` | 6.90, 4.62, 4.68 | 4.65, 4.60, 4.20 | 4.72, 4.70, 4.33 |
+| `iterative` | 3.68, 2.98, 2.78 | 3.67, 3.94, 4.00 | 3.75, 3.42, 3.53 |
+
+That build gained nothing, and three suite jobs were slower. The gains on the shared machine did not predict this, so **compare JIT changes only on a quiet one**.
+
 ## Open
 
+- The suite's goals are not shown: DuckDB's speed, and no job slower than in 0.4.0. `iterative` lost 6 to 12 ms per round outside its tasks, for an unknown reason.
+- Hash tables, sorting and the scatter are unchanged. No method has over 12% of a suite job's task time.
 - Generated codecs and copiers reach a record through method handles, which take about 1 µs per record in profiled code. A nestmate of the record could access its
   fields directly, but it must be in the job's class loader, which cannot see the engine's classes.
 - The reader of integer lines is not a template, so its rows are still allocated.
