@@ -180,5 +180,5 @@ These have been repaired since:
 | The checker's `no_rollback` | The fault `output_damage` names the damaged outputs, and excuses only the stages that feed them. |
 | `BranchesIT.reusesUnchangedBranchesOfCache` | It requires no attempt in a cached branch, and bounds the recomputed time by the other attempts. |
 
-The checker's seeds with caches have two exemptions. An unfinished upload under `caches/` does not fail `cleanup`, because the collector aborts it minutes later; no test covers that abort.
+The checker's seeds with caches have two exemptions. An unfinished upload under `caches/` does not fail `cleanup`, because the collector aborts it minutes later. `StoredCacheTest` covers the selection of those uploads, but no test covers the collector's call.
 The time until a stage is covered by copies is not checked in jobs with branches, whose policy leaves stages without copies.
