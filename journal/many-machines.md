@@ -47,3 +47,19 @@ The short commands alternated, and took as long beside either file once the work
 
 It was chosen in the simulator, whose cost of traffic was fitted to 0.4.0. The bill was missed only on 400 workers, where stages are striped, each worker has hundreds of peers,
 and 467 GB were copied. One machine has the memory for 100 emulated workers, and 100 real ones use another layout. So this needs 400, without faults and under `crash` with an unused seed.
+
+Commit 3b3989e0, measured and time-scaled, one run each, with 13 store machines: 138 core-hours. `crash` has seed 20401, 726 revocations and 2 leader changes, and gave the same digest.
+These machines were 6% faster than the first 100, so the ideal time is 243 s.
+
+| Run | 0.4.0 | Wall time | ÷ ideal | Bill | Compute | Fetch | Output | Tails | Commit | Absent | Rebuilds | Copied |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| No faults | 386 s | 296 s | 1.22 | | 243 | 29 | 5 | 19 | 1 | | | 48 GB |
+| `crash` | 533 s | 415 s | **1.71** | **0.363** | 300 | 37 | 4 | 32 | 1 | 29 | 10 | 438 GB |
+
+The target needs 365 s, and the bill 381 s.
+
+- **The model copies almost as much as before:** 438 GB for 79 GB of partitions. Six stages of 51 GB got 37 to 43 parity shards per 20 stripes. A worker received 1.65 GB instead of 0.46 GB,
+  and spent 42 s more in the kernel and waiting for its host. Compute exceeds the ideal by 56 s, of which the report counts 25 s as repeated, rebuilds included.
+- The two bursts cost about 75 s, of which 25 s are absent workers: stage 12 took 85 s instead of 39 s, and stage 26 53 s instead of 24 s.
+- Without faults, the input takes 10 s at its cap, and stages 4 and 12 each wait 7 s for fetches.
+- Other stages now run during the upload, so the output costs 5 s instead of 26 s.

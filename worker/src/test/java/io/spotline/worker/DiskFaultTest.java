@@ -123,6 +123,8 @@ class DiskFaultTest extends TestCluster {
     @ParameterizedTest
     @CsvSource({"stream, flip", "stream, truncate", "url, flip", "url, truncate", "url, delete"})
     void installsDamagedJarAgain(String readMethod, String damage) throws Exception {
+        shareJar();
+        leader.grantStoreReads();
         List<String> lines = List.of("resource " + readMethod);
         long expectedDigest = runSourceTask(startNode(), 0, lines).getDigest();
         Node node = startNode();

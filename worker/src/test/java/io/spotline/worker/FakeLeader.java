@@ -5,6 +5,7 @@ import static io.spotline.testsupport.Conditions.waitUntil;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.SideFilePeers;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerMessage;
 import io.spotline.protocol.transport.Addresses;
@@ -33,6 +34,8 @@ final class FakeLeader implements ControlListener<WorkerMessage, LeaderMessage>,
     /** By default no worker declines, so that tests choose the epoch in their reply. */
     private volatile LeaderMessage standbyReply =
             LeaderMessage.newBuilder().setInvitationEpoch(100).setRelease(Releases.CURRENT).build();
+
+    private volatile boolean grantsStoreReads;
 
     /** One connection of one worker. */
     record Session(
@@ -76,6 +79,11 @@ final class FakeLeader implements ControlListener<WorkerMessage, LeaderMessage>,
         standbyReply = reply.setRelease(Releases.CURRENT).build();
     }
 
+    /** From now on, a worker that asks for side files or a jar is told to read the store. */
+    void grantStoreReads() {
+        grantsStoreReads = true;
+    }
+
     ControlConnection<LeaderMessage> awaitStandby() throws InterruptedException {
         return standbyConnections.take();
     }
@@ -106,6 +114,17 @@ final class FakeLeader implements ControlListener<WorkerMessage, LeaderMessage>,
             newSessions.add(session);
         } else if (message.getReport().getEventsCount() > 0) {
             sessions.get(connection).events().addAll(message.getReport().getEventsList());
+            for (WorkerEvent event : message.getReport().getEventsList()) {
+                if (grantsStoreReads && event.hasRequestedSideFileKey()) {
+                    connection.sendMessage(
+                            LeaderMessage.newBuilder()
+                                    .addSideFilePeers(
+                                            SideFilePeers.newBuilder()
+                                                    .setKey(event.getRequestedSideFileKey())
+                                                    .setReadsStore(true))
+                                    .build());
+                }
+            }
         }
     }
 

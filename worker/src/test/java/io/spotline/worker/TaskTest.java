@@ -153,7 +153,7 @@ class TaskTest extends TestCluster {
 
     @Test
     void endedJobFreesItsFilesAndReportsNothing() throws Exception {
-        jobStart = jobStart.toBuilder().setJarBytes(Files.size(getJarFile())).build();
+        shareJar();
         Node node = startNode();
         leaseWithJarPeers(node, SideFilePeers.newBuilder().setReadsStore(true));
         awaitSuccess(node.session());
@@ -219,7 +219,7 @@ class TaskTest extends TestCluster {
 
     @Test
     void takesJarFromPeer() throws Exception {
-        jobStart = jobStart.toBuilder().setJarBytes(Files.size(getJarFile())).build();
+        shareJar();
         Node holder = startNode();
         leaseWithJarPeers(holder, SideFilePeers.newBuilder().setReadsStore(true));
         long expectedDigest = awaitSuccess(holder.session()).getDigest();
@@ -233,7 +233,7 @@ class TaskTest extends TestCluster {
 
     @Test
     void readsJarFromStoreIfNoPeerDeliversIt() throws Exception {
-        jobStart = jobStart.toBuilder().setJarBytes(Files.size(getJarFile())).build();
+        shareJar();
         Peer peerWithoutJar = startNode().getPeer();
         Node reader = startNode();
 
@@ -244,7 +244,7 @@ class TaskTest extends TestCluster {
 
     @Test
     void rejectsSharedJarWithAnotherHash() throws Exception {
-        jobStart = jobStart.toBuilder().setJarBytes(Files.size(getJarFile())).build();
+        shareJar();
         flipBit(getJarFile());
         Node node = startNode();
 
@@ -295,6 +295,8 @@ class TaskTest extends TestCluster {
 
     @Test
     void releasesTheLeaseOfAJobWhoseJarIsUnreadable() throws Exception {
+        shareJar();
+        leader.grantStoreReads();
         Node node = startNode();
         runSourceTask(node, 0, LINES);
         Path link = directory.resolve("cyclic.jar");

@@ -138,6 +138,11 @@ abstract class TestCluster {
         }
     }
 
+    /** Makes workers use the shared copy of the jar, as under a real leader. */
+    void shareJar() throws Exception {
+        jobStart = jobStart.toBuilder().setJarBytes(Files.size(getJarFile())).build();
+    }
+
     void changeDefinition(UnaryOperator<JobDefinition.Builder> change) {
         jobStart =
                 jobStart.toBuilder()

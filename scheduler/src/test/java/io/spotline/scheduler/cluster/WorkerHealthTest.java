@@ -416,6 +416,11 @@ class WorkerHealthTest {
         submitJob(PolicyKind.CHECKPOINT_ALL);
         List<Lease> leases = new ArrayList<>();
         List<Long> writerIds = new ArrayList<>();
+        cluster.advanceTime(100_000);
+        assertThat(cluster.leases)
+                .as("the leases before any peer has the jar")
+                .isNotEmpty()
+                .noneMatch(lease -> lease.workerId() == 1);
 
         for (int step = 0; step < 100 && !cluster.isCommitDecided(); step++) {
             cluster.advanceTime(100_000);
