@@ -63,3 +63,8 @@ The target needs 365 s, and the bill 381 s.
 - The two bursts cost about 75 s, of which 25 s are absent workers: stage 12 took 85 s instead of 39 s, and stage 26 53 s instead of 24 s.
 - Without faults, the input takes 10 s at its cap, and stages 4 and 12 each wait 7 s for fetches.
 - Other stages now run during the upload, so the output costs 5 s instead of 26 s.
+
+## 4. What does the shape that users rent cost, and what has the model changed on 100 workers?
+
+48 workers of 8 cores have never run. They lose 8 slots at a time, share one link among 8 slots, and are near the size at which stripes start. One machine has 32 cores, and the emulation
+replaces CPU time by waits, which hides the sharing. The second fleet repeats the first question's runs with the new model and the changes to tails, since 144 GB fit no single machine.
