@@ -51,7 +51,7 @@ needs no estimate of how slow it is. Simulated on 400 workers at the loss rate o
 | A queued range does not move to a new JVM | 356 | 362 | |
 | No rule that keeps late workers idle (deleted) | 361 | 354 | |
 | Later, with broadcast groups and the other work of this release | 358 | 362 | |
-| **The backup takes over a range that reports too, and is the one to be split** | 352 | 357 | 348 |
+| The backup takes over a range that reports too, and is the one to be split (reverted) | 352 | 357 | 348 |
 | The same build with ordinals, no backups and no groups | 390 | 385 | 381 |
 
 One night varies by about 5 s. Offsets alone gain little under faults, because a new JVM then ends the stage instead. The rule against moves shows no gain here, and stays because of
@@ -120,7 +120,7 @@ Without faults, the job's tails fell from 40 to 19 s, most of that in the last s
 - **An attempt on a worker that is busy with traffic can be split again and again.** Each split's extracts slow it further, so its estimate stays long, and the parts are nearly empty. In simulated
   HashChain nights on 100 workers, one task had 918 attempts and held its stage for 9 s. The simulator gives traffic strict priority; the most on real machines was 223 attempts.
   A backoff between splits that yield no work, or a backup for such an attempt, has not been tried.
-- **The takeover (4baccb11) is doubtful.** It gained about 5 s on 400 simulated workers, which is one night's noise. In those HashChain nights, without `--cold-start`, it raised the tasks with over
+- **The takeover (4baccb11) is reverted.** It gained about 5 s on 400 simulated workers, which is one night's noise. In those HashChain nights, without `--cold-start`, it raised the tasks with over
   300 attempts from 1, 1 and 2 to 6, 4 and 6. Tails grew by 7 to 33 s and fetches shrank by 13 to 19 s, for wall times of 768, 777 and 746 s against 738, 777 and 745 s. No real machine has run it.
 - A short stage with much data, such as 17, is still divided on early estimates, and its heads then wait 1 to 2 s for pieces.
 - A range that is still fetching can lose its slot to a queued task of a less urgent stage, and then waits for that whole task.

@@ -5,7 +5,6 @@ import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.SplitRequest;
 import io.spotline.scheduler.dispatch.AttemptClassifier;
-import io.spotline.scheduler.dispatch.ColdStartRule;
 import io.spotline.scheduler.dispatch.LeaseManager;
 import io.spotline.scheduler.dispatch.SlotForecast;
 import io.spotline.scheduler.dispatch.SlotForecast.Slot;
@@ -312,15 +311,12 @@ public final class AttemptSplitter {
         List<Attempt> duplicates = attempt.listDuplicates();
         return duplicates.isEmpty()
                 || (isOnSchedule(attempt)
-                        && duplicates.stream().noneMatch(other -> isAhead(other, attempt)));
-    }
-
-    private boolean isAhead(Attempt duplicate, Attempt candidate) {
-        long nowMicros = outbox.getNowMicros();
-        return ColdStartRule.takesOver(duplicate, candidate, nowMicros)
-                || (isOnSchedule(duplicate)
-                        && duplicate.forecast.endMicros < candidate.forecast.endMicros
-                        && !ColdStartRule.takesOver(candidate, duplicate, nowMicros));
+                        && duplicates.stream()
+                                .noneMatch(
+                                        other ->
+                                                isOnSchedule(other)
+                                                        && other.forecast.endMicros
+                                                                < attempt.forecast.endMicros));
     }
 
     private boolean isOnSchedule(Attempt attempt) {

@@ -2,10 +2,7 @@ package io.spotline.scheduler.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
-import io.spotline.protocol.message.SplitRequest;
-import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import org.junit.jupiter.api.Test;
@@ -40,33 +37,6 @@ class ColdStartTest {
 
         assertThat(cluster.leases).extracting(Lease::workerId).containsExactly(2L, 1L);
         assertThat(cluster.leases.getLast().task().getKey()).isEqualTo(unstarted.task().getKey());
-    }
-
-    @Test
-    void dividesTheBackupEvenIfTheNewJvmReportsFirst() {
-        cluster.division = DivisionKind.DIVISION_KIND_BY_OFFSET;
-        Lease original = leaveTaskUnstarted(WARM_UPTIME_MICROS, 0);
-        Lease backup = cluster.leases.getLast();
-        cluster.registerWorker(
-                cluster.createRegistration(3, 4).setUptimeMicros(WARM_UPTIME_MICROS));
-
-        reportProgress(original, 4_000_000);
-        reportProgress(backup, 5_000_000);
-
-        assertThat(cluster.splitRequests)
-                .extracting(SplitRequest::getAttemptId)
-                .containsExactly(backup.task().getAttemptId());
-    }
-
-    private void reportProgress(Lease lease, long remainingMicros) {
-        cluster.startTask(lease);
-        WorkerEvent.Builder event = WorkerEvent.newBuilder();
-        event.getProgressBuilder()
-                .setAttemptId(lease.task().getAttemptId())
-                .setRemainingMicros(remainingMicros)
-                .setDivisibleCount(1000);
-        cluster.reportEvent(lease.workerId(), event);
-        cluster.advanceTime(300_000);
     }
 
     @Test
