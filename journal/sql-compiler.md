@@ -32,8 +32,8 @@ The jar includes the runtime classes that it uses, so workers need no SQL module
 - **A wrong guess:** that a view could be inlined for each reference. The copies are pruned separately, so a `LIMIT` or a floating-point sum can give them different rows.
   Reading the code showed this, and no comparison did. `Sharing` computes such plans once.
 - **Parquet** has its own batch decoder for plain and dictionary pages, and parquet-column for the rest. In the study, parquet-hadoop read a third of DuckDB's rows per second, and Trino's reader needed 81 jars.
-- **`overlapJoin`** sorts the right side into chunks of 32 rows. Fixed bins would copy long intervals, and a sweep per contig cannot be divided.
-  Its tree is one record per key, which limits a key to about 60 million right rows (calculated). Outer, semi and anti joins read their left side twice.
+- **`overlapJoin`** sorts the right side into the leaves of a B-tree. Fixed bins would copy long intervals, and a sweep per contig cannot be divided.
+  Outer, semi and anti joins read their left side twice.
 - **Sketches** count bounded cells with the ordinary combiner. A mergeable array per row would copy kilobytes for each.
 
 ## Answers
@@ -46,7 +46,21 @@ The jar includes the runtime classes that it uses, so workers need no SQL module
 | 10 million reads with a million features, as BED | The 8,236,367 pairs of bedtools 2.30. One run: 7.5 s on 4 cores, against 66 s for `intersect` on one core without sorted input. |
 | Q3, Q9, Q13, Q18, Q21 and floating-point sums at scale factor 3, as one script | The same bytes on one worker with 512 MiB, and on 6 under `crash` at time scale 100 (2 revocations, 32 rebuilt partitions) |
 
-The random queries cannot overflow; `DialectTest` has fixed cases for that. Probing operators by hand found the precedence of `&`, which no corpus had.
+Probing operators by hand found the precedence of `&`, which no corpus had. Writing the cache's training query found that of `||`, which Calcite binds like `*`.
+
+| Later comparison | Result |
+| --- | --- |
+| `check_sql_bytes.py`: all 22 TPC-H queries at scale factor 3, and all 103 TPC-DS texts at 2 | Equal bytes on one slot with 512 MiB, on 24 slots, and under `crash` (25 and 4 revocations) |
+| TPC-H at 30 and TPC-DS at 2, after the tuning | All rows equal to DuckDB's, without their order |
+| 1,200 further seeds near overflow | One differs: DuckDB adds the constants of `(b + c1) + c2` first, and so misses an overflow that PostgreSQL reports. |
+| 1,000 seeds with a key filter wherever one is valid, and shuffles from 12 rows (two edited constants) | All equal |
+| BAM and VCF records with a contig and position 0, with and without an index | Equal. An unmapped read with a CIGAR was not: its end is now its position, as in htslib. |
+
+**A correlated plan is shared too.** The decorrelator pushes its domain into a shared plan once, and gives each use its own copies of the correlated columns.
+`IN` over such a plan is one aggregate, since two joins would each have a domain. Breaking ties by all columns would also work, but prevents pruning and needs an order for lists.
+
+**Ambiguous CSV files are refused.** `gene,2023,2024` is a header and `chr1,1,30` is data, and a line of separators is padding or a row of nulls. Any guess loses or adds a row silently.
+A first line of only text is always a header.
 
 ## A first timing
 
@@ -61,11 +75,4 @@ TPC-H at scale factor 3 from DuckDB's Snappy files. One running worker with 4 co
 Only the first round says much. Its slowest jobs were Q18 (5.2 s against 0.62 s), Q21 (3.9 against 0.72), Q1 (2.8 against 0.33) and Q17 (2.6 against 0.32).
 Counting 25 rows takes 0.06 s as a job, and 1.7–2.3 s as a command at load 11.
 
-## Open, in the order of the expected gain
-
-1. The client has no ahead-of-time cache for `lib/sql`. Parsing alone took 0.3 s less with one.
-2. Every decimal sum is a `BigDecimal` (Q1, Q18).
-3. No filter passes from a small side to a large one: Q17 aggregates all parts, and Q21 shuffles all of `lineitem` twice. Q18's semi join stays on top, because `HAVING` is estimated to keep half.
-4. Strings are decoded before a range drops their rows, and a worker prefetches whole splits from S3, including unused columns.
-5. A reused view is computed again, a window's partition is held in memory, and a shared plan keeps all of its columns.
-6. `toString` of generated records uses reflection, so reuse treats their stages as opaque.
+[sql-speed.md](sql-speed.md) has the tuning that followed, and what is open.
