@@ -181,4 +181,26 @@ These have been repaired since:
 | `BranchesIT.reusesUnchangedBranchesOfCache` | It requires no attempt in a cached branch, and bounds the recomputed time by the other attempts. |
 
 The checker's seeds with caches have two exemptions. An unfinished upload under `caches/` does not fail `cleanup`, because the collector aborts it minutes later. `StoredCacheTest` covers the selection of those uploads, but no test covers the collector's call.
-The time until a stage is covered by copies is not checked in jobs with branches, whose policy leaves stages without copies.
+In jobs with branches, `check_checkpoint_retention` requires the release record before a deletion, but not that later checkpoints cover the stage: the plan lacks the edges of branches.
+
+## The later changes of 0.5.0
+
+An independent reviewer (a model), who wrote none of these changes, compared the tests and the checker at c4d7de55 with a134e84c, without running them. It also read the repairs.
+
+| Test | Verdict |
+| --- | --- |
+| `GridShuffleIT` | Slightly weaker. Parity is on the heap, so the setup waits until the shards have not grown for 300 ms, instead of until no parity file exists. Since f91298a4 every relay must have a shard. But shards of a stalled sender can still arrive after the corruption, and stay intact. |
+| `DiskFaultTest.installsDamagedJarAgain`, `TaskTest.releasesTheLeaseOfAJobWhoseJarIsUnreadable` | Weaker without any edit: they bypassed the shared copy of the jar. Repaired in be3dc915. |
+| `WorkerHealthTest.givesAWorkerWithoutTheStoreOnlyOtherWork` | It permitted a lease before any peer had the jar. Repaired in be3dc915. |
+| `ForwardingEnvironment` | Divided attempts ran only specialized operators. Repaired in 1abbd1e3: a task has both kinds. |
+| `CostModelTest` | Replaced with its class. Its successors lacked a copy backlog and a protected input, and now have both. They assert fewer exact values: no burst delay, and no repair time behind a backlog. |
+| `LayoutChoiceTest` | Its two costs were 100 times apart instead of 10. Repaired: 3 times, with 96 workers instead of 48. |
+| `BlockEncoderTest.followsChangesOfTheRecords` | Its assertion on the size was dropped, and is restored. It permits 1,300 blocks to adapt instead of at most 70, because probes are rarer by design. |
+| `TpchTest`, `TpcdsTest` | As strict in `BenchmarkQueriesTest`, since 1e2e1a5d restored the scale of TPC-H. |
+| `FrozenReleaseIT`, `FrozenRetentionIT`, `CommandObserverTest`, `BranchesIT`, the checker's `no_rollback` | Stricter, as the previous section says. In `BranchesIT`, a damaged entry now runs again in the same job, as intended. |
+| `FailureModesIT` | As strict. It already omitted every jar, and now omits a directory with only one jar. |
+| `RandomScheduleTest`, `RandomlyDividedJob`, the checker's `shuffle_groups` | The same assertions on changed workloads: offsets replace ordinals in about half of the eligible stages, extracts are divided again, and the job has two more stages. No seed was removed. |
+| The checker's other exemptions | `failover` omits the jobs with failing branches, `internal_errors` accepts corruption after `cache_damage`, and the check of checkpoint reads omits dependency records. Only the last applies to earlier seeds. |
+| `InvariantChecker` | As strict for jobs without branches. With branches, it takes a task's inputs from the scheduler's own message. |
+| `RepeatedFleetLossTest`, `JobLeakIT`, `DecodeTest`, `ExportContract` | Stricter. One is no longer expected to fail, and the others have new cases or assertions. |
+| `GridTest`, `ShardSendingTest`, `StalledUploadTest`, `JarCacheTest` | As strict. Two cases of `GridTest` have longer tasks, so that the policy chooses parity. `SideFileCacheTest` has the deleted case of the jar cache. |
