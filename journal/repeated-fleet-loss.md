@@ -28,7 +28,7 @@ Simulated wall seconds for 16 stages of 60 s on 4 workers, all lost after each u
   life of the fleet, and its last ones never.
 - Not built: a learned rate of total losses in Young's formula. By arithmetic, its interval of 76 s for 20 GB exceeds one stage, and two do not fit in an uptime of 100 s.
 
-## Open
+## Later
 
-With large stages, `adaptive` still never finishes where `checkpoint-only` does. Its copies lengthen a stage beyond the uptime, and none of them survives. Copies and
-checkpoints are chosen separately, so neither can give way to the other. `RepeatedFleetLossTest` has that case as an expected failure.
+With large stages, `adaptive` still never finished where `checkpoint-only` did, because its copies lengthened a stage beyond the uptime. In [the common model](protection-model.md), observed total
+losses replace the bursts, so copies give way to checkpoints. The estimator now measures a burst's share against the fewest survivors.
