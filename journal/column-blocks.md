@@ -59,6 +59,23 @@ probe schedule, and no schema.
 By itself, in the whole job of 4 million pairs: 2.55 instead of 3.17 GB shuffled, and 15 instead of 40 CPU-seconds of compression, with equal digests.
 A read of 150 bases now takes 44 bytes, of which 38 are its bases, so little is left.
 
+## With the other changes of 0.5.0
+
+Commit a284d7bf against 0.4.0, with [the cut](specialized-operators.md) and [local reads](reading-once.md), alternating on a quiet 32-vCPU EPYC VM, at `large`. All digests were equal.
+
+| Run | 0.4.0 | New | Ratio |
+| --- | --- | --- | --- |
+| Second job on 3 × 8, CPU-seconds | 555 | 396 | 0.71 |
+| The same with the profiler, while the vCPUs waited 149 s for the host | 645 | 418 | 0.65 |
+| Its compression alone | 195 | 68 | 0.35 |
+| The same on 24 × 1, at the earlier commit 3a6118de, before two fixes of the JIT settings | 707 | 574 | 0.81 |
+| Shuffled GB | 12.4 | 8.9 | 0.72 |
+| First job on 8 × 3 with default settings, seconds | 28.7 | 21.7 | 0.76 |
+| 4 million pairs on 2 × 3, side by side on the loaded machine, CPU-seconds | 121, 111, 116 | 86, 80, 82 | 0.71 |
+
+The baseline's 645 is an outlier, since an earlier run with the profiler took 552. So the ratio is 0.71, and misses the goal of 0.65. There was no time for three rounds, or for Spark.
+On 100 one-core machines, 144 GB took 136 s, against 141 s with a slower commit of the output: no gain is visible there. A worker spent 42 s in its tasks' user code, and 56 s in the kernel and on other threads.
+
 ## The Vector API
 
 Rejected. Expanding 2-bit codes with a byte shuffle, against the loop over longs that C2 vectorizes by itself:
