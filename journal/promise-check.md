@@ -451,3 +451,14 @@ The campaign before it:
 - Seeds 8871 to 8873: the wide job was still finishing tasks at the timeout. Side by side, 8872 takes as long on 0.3.0, and passes on both.
 - Seed 13875: the checker's `libfaketime` failed in a worker's log filter.
 - Seed 15875: a failed job deleted the checkpoint of compressed segments whose named files were complete. The checker had missed the completion of that sink, and has been corrected.
+
+## Unexplained failures during the work on speed
+
+Each occurred once, at a load average near 200 on 32 cores, and had no wrong output. No test or limit was changed for them.
+
+| Where | Failure |
+| --- | --- |
+| Seed 14003, at f427a2e3 | `stalls`: two jobs were reported as running below their minimum of workers. |
+| Seed 23008, in a run of a mutant | `failover`: a finished task started again after all coordinators had paused. |
+| `RaftStorageFaultTest.restartsRaftServersAfterFailedLogWrites`, at 8775e005 | The members recovered the group from the decision log before a restart of their Raft servers had helped. The job survived. |
+| `create-cache`, at 7c8a20b2 | It hung for 13 minutes, apparently waiting for its SQL client after a worker's planned restart. |
