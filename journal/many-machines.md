@@ -68,3 +68,23 @@ The target needs 365 s, and the bill 381 s.
 
 48 workers of 8 cores have never run. They lose 8 slots at a time, share one link among 8 slots, and are near the size at which stripes start. One machine has 32 cores, and the emulation
 replaces CPU time by waits, which hides the sharing. The second fleet repeats the first question's runs with the new model and the changes to tails, since 144 GB fit no single machine.
+
+Commit c4d7de55, measured and time-scaled, one run each: 157 core-hours for both fleets. The seeds were 20101 and 20481 for `crash`, and 20102 for `peak`. All digests were equal to those without faults;
+that of the 144 GB comes from the first question's run.
+
+| Run | Wall time | ÷ ideal | Bill | Compute | Fetch | Output | Tails | Commit | Absent | Rebuilds | Copied |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 48 × 8, no faults | 273 s | 1.17 | | 233 | 21 | 5 | 13 | 1 | | | 1 GB |
+| 48 × 8, `crash` | 349 s | 1.49 | 0.3334 | 259 | 30 | 5 | 19 | 1 | 28 | 5 | 315 GB |
+| 100 × 1, no faults | 303 s | 1.14 | | 265 | 21 | 4 | 12 | 2 | | | 1 GB |
+| 100 × 1, `crash` | 399 s | **1.51** | **0.343** | 307 | 27 | 3 | 23 | 2 | 30 | 3 | 81 GB |
+| 144 GB, `peak` | **340 s** | | | 135 | 67 | 5 | 64 | 2 | 13 | 55 | 408 GB |
+| Writing 31 GB | 40 s | | | 32 | 1 | 1 | 3 | 1.5 | | | |
+
+- **The data-bound pipeline has probably regressed.** It took 282 s before the new model and the changes to tails, and copied 303 GB. Its tails have grown from 27 to 64 s, of which 28 s wait for fetches.
+  The seed and the machines differ too, and the simulator had shown no difference. The cause has not been examined.
+- The weighted pipeline's ideal time is 7 s longer on these 100 machines, so its equal wall time without faults is a gain of that much.
+- In all three shapes, `crash` adds about 30 s of absent workers, 25 to 56 s of compute and 6 to 13 s each of fetches and tails. Only the compute is large enough to reach the targets,
+  and it follows the bytes that each core moves.
+
+At the same commit, 30 simulated full-size nights with the seeds 20001 to 20030 had a p95 of 2.70 h and a bill of 0.296, and the worst 2.71 h and 0.297 (`simulate_nights.sh weighted --sample 8`).

@@ -183,3 +183,32 @@ The two `crash` runs do not compare: the earlier one ran its last 25 s without f
 
 1. Give the fetches of rebuilds priority over copies after a burst, and bound the copies that one survivor sends and receives.
 2. Items 2 to 4 and 6 of the list above.
+
+## Chains on 100 and 300 machines (measured)
+
+S = 13.1, a store cap of 0.12 MB/s per worker and a deadline of 1,099 s. `crash` has seed 7411. One run each. Every completed run had the expected output,
+with `--peer-timeout 10s` and otherwise default timeouts. The ideal time comes from a run without faults on 100 machines: 506 s for HashChain and
+517 s for ReduceChain at 467b36c, and 520 s for the other builds.
+
+| Job | Machines | Night | Build | Wall time | ÷ ideal time | Bill | Copied | Simulated wall time |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| HashChain | 100 | no faults, `lineage`, 10 stages | 467b36c | 122 s | 1.16 | | 2 GB | |
+| HashChain | 100 | `crash` | 0.2.0 | 704 s | 1.35 | | 148 GB | |
+| HashChain | 100 | `crash` | 467b36c | 705 s | 1.39 | 0.326 | 210 GB | 665 s |
+| HashChain | 300 | no faults, `lineage`, 10 stages | 2893021 | 141 s | 1.32 | | 45 GB | |
+| HashChain | 300 | `crash` | 7094bad | 812 s | 1.56 | 0.337 | 637 GB | 708 s |
+| ReduceChain | 100 | no faults, `lineage`, 10 stages | 467b36c | 125 s | 1.16 | | 2 GB | |
+| ReduceChain | 100 | `crash` | 467b36c | 703 s | 1.36 | 0.320 | 206 GB | 654 s |
+
+A bill is relative to the 10-stage run on as many machines, extended by its median stage. On 300 machines that run had an earlier build.
+HashChain's bad nights meet the deadline, and **miss their targets for time and bill**. On 100 machines the grid gains nothing over 0.2.0.
+
+| `crash`, seconds | Computing | Rebuilding | Fetching | Tails | Absent workers | Other |
+| --- | --- | --- | --- | --- | --- | --- |
+| HashChain on 100 | 576 | 4 | 27 | 31 | 60 | 7 |
+| ReduceChain on 100 | 585 | 3 | 19 | 29 | 61 | 6 |
+| HashChain on 300 | 612 | 8 | 55 | 54 | 61 | 21 |
+
+Computing exceeds the ideal time because stripes, parity and the compilers of new JVMs share each worker's core: these machines spend about
+30 CPU-seconds per GB. For 800 of them, with `--connection-cpu 20ms --copy-cpu 30 --fetch-cpu 27`, the simulator predicts 804 s and 833 s for
+two seeds. It does not model the sending of location tables, so expect more ([journal](grid-shuffle.md)).
