@@ -88,3 +88,9 @@ that of the 144 GB comes from the first question's run.
   and it follows the bytes that each core moves.
 
 At the same commit, 30 simulated full-size nights with the seeds 20001 to 20030 had a p95 of 2.70 h and a bill of 0.296, and the worst 2.71 h and 0.297 (`simulate_nights.sh weighted --sample 8`).
+
+## 5. Where does the time go at the main job's own size?
+
+The main job has 800 workers, and this release has only been simulated there: 1.93 times the ideal time, against 1.71 measured on 400. No smaller fleet has its loss rate, of one worker per second,
+its 28 peers per row or its 800 requests per barrier. The earlier runs also lack what the machines did during each stage, which the fleet script now samples every second.
+So this needs 800 workers, or the most that can be had, without faults and under `crash`. [Where the time goes](where-the-time-goes.md) has the result.

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import gzip
 import hashlib
 import json
 import os
@@ -21,7 +22,7 @@ from fleet_settings import HASHING_JOBS, Fleet, Run
 
 PACKAGE = "io.spotline.examples"
 FULL_SIZE_SECONDS = 9000
-COUNTER_TIMEOUT_SECONDS = 8
+COUNTER_TIMEOUT_SECONDS = 30
 
 # By pair count, the digest of the concatenated parts, which does not depend on the plan.
 NIGHTLY_ROW_DIGESTS = {2_500_000: "d491d43f5e4686f4"}
@@ -274,11 +275,21 @@ class RunClient:
             )
             for index in range(self.fleet.machine_count)
         ]
+        self.write_samples()
         self.write_result()
         summaries = fleet_summary.write_summary(self.fleet.results_directory)
         print_progress(
             self.run, fleet_summary.format_headline(summaries[self.run.name])
         )
+
+    def write_samples(self) -> None:
+        """Moves the machines' samples, which are large, to a file of their own."""
+        samples = [
+            counters.pop("samples") if counters else []
+            for counters in self.result["machines"]
+        ]
+        content = gzip.compress(json.dumps(samples).encode(), compresslevel=4)
+        self.get_result_path("samples.json.gz").write_bytes(content)
 
     def write_result(self) -> None:
         """The file is also a job report, as 'spotline simulate --job-report' reads it."""

@@ -1,53 +1,20 @@
-"""The store shard, the coordinators or the worker of one machine, and its resource counters."""
+"""The store shard, the coordinators or the worker of one machine."""
 
 import contextlib
 import itertools
-import os
-import re
 import socket
 import subprocess
 import threading
 import time
-from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
+from fleet_counters import CounterSampler
 from fleet_events import EventClient
 from fleet_settings import HASHING_JOBS, TRACE_PROFILES, Fleet, Run
 
 INPUT_BUCKET = "input"
-CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 STOP_TIMEOUT_SECONDS = 15
-
-
-def read_counters() -> dict[str, float]:
-    """Returns this machine's CPU seconds by kind and by thread, and its traffic by interface."""
-    ticks = Path("/proc/stat").read_text().split()[1:]
-    counters = {
-        f"{name}_seconds": int(count) / os.sysconf("SC_CLK_TCK")
-        for name, count in zip(CPU_FIELDS, ticks)
-    }
-    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
-        interface, byte_count, packet_count = line.replace(":", " ").split()[:3]
-        counters[f"{interface}_received_bytes"] = int(byte_count)
-        counters[f"{interface}_received_packets"] = int(packet_count)
-    return counters | read_thread_seconds()
-
-
-def read_thread_seconds() -> dict[str, float]:
-    """Returns the CPU seconds of this machine's live threads, by name without its number."""
-    seconds_by_name: dict[str, float] = defaultdict(float)
-    for process_id in filter(str.isdigit, os.listdir("/proc")):
-        # A process can end at any time.
-        with contextlib.suppress(OSError):
-            for thread_directory in Path(f"/proc/{process_id}/task").iterdir():
-                stat = (thread_directory / "stat").read_text(errors="replace")
-                name, _, fields = stat.partition("(")[2].rpartition(")")
-                ticks = sum(map(int, fields.split()[11:13]))
-                key = "thread:" + re.sub(r"[-#/:\d]+$", "", name)
-                seconds_by_name[key] += ticks / os.sysconf("SC_CLK_TCK")
-    return seconds_by_name
 
 
 @contextlib.contextmanager
@@ -70,8 +37,8 @@ def run_process(command: list[str], log_path: Path) -> Iterator[subprocess.Popen
 
 def start_measurement(
     events: EventClient, run: Run, drivers: list[subprocess.Popen[str]]
-) -> dict[str, float]:
-    """Passes the run's start time to the chaos `drivers`, and returns the counters."""
+) -> CounterSampler:
+    """Passes the run's start time to the chaos `drivers`, and starts to sample the counters."""
     start_time = events.wait_for_value(f"{run.name}/start")
     for driver in drivers:
         assert driver.stdin is not None
@@ -79,7 +46,7 @@ def start_measurement(
         with contextlib.suppress(BrokenPipeError):
             driver.stdin.write(f"{start_time}\n")
             driver.stdin.close()
-    return read_counters()
+    return CounterSampler()
 
 
 def finish_measurement(
@@ -87,15 +54,11 @@ def finish_measurement(
     events: EventClient,
     run: Run,
     drivers: list[subprocess.Popen[str]],
-    start_counters: dict[str, float],
+    sampler: CounterSampler,
 ) -> None:
     """Publishes the increase of the counters at the run's end."""
     events.wait_for_value(f"{run.name}/end")
-    counters: dict[str, Any] = {
-        name: round(increase, 2)
-        for name, value in read_counters().items()
-        if (increase := value - start_counters.get(name, 0)) >= 0.1
-    }
+    counters = sampler.finish_sampling()
     counters["host"] = fleet.get_host(fleet.machine_index)
     counters["has_failed"] = any(driver.poll() is not None for driver in drivers)
     # A slow request must not delay the start of the next run.
@@ -159,8 +122,8 @@ def run_store(fleet: Fleet, events: EventClient) -> None:
                 wait_for_store(fleet, store, log_path)
                 current_command = command
             events.publish_value(f"{run.name}/store/{fleet.machine_index}", True)
-            start_counters = start_measurement(events, run, [])
-            finish_measurement(fleet, events, run, [], start_counters)
+            sampler = start_measurement(events, run, [])
+            finish_measurement(fleet, events, run, [], sampler)
         for run in fleet.runs:
             events.wait_for_value(f"{run.name}/downloaded")
 
@@ -249,12 +212,12 @@ def run_members(fleet: Fleet, events: EventClient) -> None:
         for group, next_group in itertools.zip_longest(groups, groups[1:]):
             run = group.run
             group.start_drivers(events)
-            start_counters = start_measurement(events, run, group.drivers)
+            sampler = start_measurement(events, run, group.drivers)
             # Coordinators start more slowly than workers, so the next group is ready in advance.
             if is_coordinator and next_group and not next_group.run.time_scale_from:
                 events.wait_for_value(f"{run.name}/warm")
                 next_group.start_drivers(events)
-            finish_measurement(fleet, events, run, group.drivers, start_counters)
+            finish_measurement(fleet, events, run, group.drivers, sampler)
             if is_coordinator:
                 events.wait_for_value(f"{run.name}/collected")
             group.close()
