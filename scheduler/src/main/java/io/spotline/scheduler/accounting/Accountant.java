@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Bills worker time to the running jobs, and replicates their counters and history. */
 public final class Accountant {
+    /** Bounds the stages whose copied bytes an accounting record lists. */
+    private static final double MIN_RECORDED_TRAFFIC_FRACTION = 0.005;
+
     /** Samples get farther apart as a job runs, so that a timeline stays below a few thousand. */
     private static final double SAMPLE_INTERVAL_FRACTION = 0.005;
 
@@ -230,7 +233,11 @@ public final class Accountant {
         summary.setComputeSeconds(confirmedSeconds);
         // The per-stage counts that no other record holds.
         for (StageRun stage : job.stages.getPlanStages()) {
-            if (stage.counters.rebuiltCount + stage.counters.restoredCount > 0
+            boolean hasMuchTraffic =
+                    stage.counters.sumCopiedBytes()
+                            > MIN_RECORDED_TRAFFIC_FRACTION * job.counters.getCopiedBytes();
+            if (hasMuchTraffic
+                    || stage.counters.rebuiltCount + stage.counters.restoredCount > 0
                     || stage.counters.storeWaitFraction > 0
                     || stage.copies.stripeCount > 0
                     || !stage.counters.commands.listUsages().isEmpty()) {
@@ -239,6 +246,8 @@ public final class Accountant {
                         .setCommandMemoryBytes((double) stage.counters.raisedMemoryBytes)
                         .setStageIndex(stage.index)
                         .setStoreWaitShare(stage.counters.storeWaitFraction)
+                        .putAllCopiedBytesByCause(
+                                hasMuchTraffic ? stage.counters.getCopiedBytesByCause() : Map.of())
                         .setStripeCount(stage.copies.stripeCount)
                         .setRebuiltTaskCount(stage.counters.rebuiltCount)
                         .setRestoredTaskCount(stage.counters.restoredCount);

@@ -112,6 +112,7 @@ public final class JobReports {
                         .setStripeCount(stage.copies.stripeCount)
                         .setParityCount(
                                 stage.copies.stripeCount == 0 ? 0 : stage.copies.chosenParityCount)
+                        .putAllCopiedBytesByCause(stage.counters.getCopiedBytesByCause())
                         .setRunningTaskCount(stage.attempts.size())
                         .setRebuiltTaskCount(stage.counters.rebuiltCount)
                         .setRestoredTaskCount(stage.counters.restoredCount)

@@ -3,6 +3,7 @@ package io.spotline.scheduler.cluster;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.accounting.Accountant;
 import io.spotline.scheduler.accounting.ComputeReconciler;
+import io.spotline.scheduler.accounting.CopyAccountant;
 import io.spotline.scheduler.accounting.Forecaster;
 import io.spotline.scheduler.disk.DiskArbiter;
 import io.spotline.scheduler.disk.DiskReclaimer;
@@ -247,6 +248,7 @@ final class SchedulerComponents {
                         verifier,
                         repeater,
                         planner,
+                        new CopyAccountant(estimator, outbox),
                         outbox);
         lifecycle =
                 new WorkerLifecycle(

@@ -72,6 +72,9 @@ public final class RevocationEstimator {
     private double recentUnannouncedCount;
     private long observedMicros;
 
+    /** The end of the window that follows the latest counted burst. */
+    private long burstRecoveryEndMicros;
+
     public RevocationEstimator(Fleet fleet) {
         this.fleet = fleet;
     }
@@ -191,6 +194,7 @@ public final class RevocationEstimator {
                     countIndependentLoss(unclassifiedLosses.removeFirst());
                 }
                 countBurst();
+                burstRecoveryEndMicros = observedMicros + windowMicros;
                 return;
             }
             countIndependentLoss(unclassifiedLosses.removeFirst());
@@ -218,6 +222,11 @@ public final class RevocationEstimator {
                 Math.min(
                         unclassifiedLosses.size(),
                         lossCount * unclassifiedWorkerSeconds / (1 + classifiedWorkerSeconds));
+    }
+
+    /** Returns whether a burst is under way, or has begun within about two of its windows. */
+    public boolean isAfterBurst(long nowMicros) {
+        return nowMicros < burstRecoveryEndMicros || isBurst(unclassifiedLosses.size());
     }
 
     private boolean isBurst(int lossCount) {

@@ -15,6 +15,7 @@ import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.UploadStarted;
+import io.spotline.scheduler.accounting.CopyAccountant;
 import io.spotline.scheduler.disk.DiskReclaimer;
 import io.spotline.scheduler.dispatch.CommandRepeater;
 import io.spotline.scheduler.dispatch.DeterminismVerifier;
@@ -60,6 +61,7 @@ public final class WorkerEvents {
     private final DeterminismVerifier verifier;
     private final CommandRepeater repeater;
     private final ProtectionPlanner planner;
+    private final CopyAccountant copyAccountant;
 
     private final Outbox outbox;
 
@@ -79,6 +81,7 @@ public final class WorkerEvents {
             DeterminismVerifier verifier,
             CommandRepeater repeater,
             ProtectionPlanner planner,
+            CopyAccountant copyAccountant,
             Outbox outbox) {
         this.jobsById = jobsById;
         this.attempts = attempts;
@@ -95,6 +98,7 @@ public final class WorkerEvents {
         this.verifier = verifier;
         this.repeater = repeater;
         this.planner = planner;
+        this.copyAccountant = copyAccountant;
 
         this.outbox = outbox;
     }
@@ -269,13 +273,9 @@ public final class WorkerEvents {
         JobRun job = jobsById.get(event.getKey().getJobId());
         StageRun stage = job == null ? null : job.findStage(event.getKey().getStageIndex());
         if (stage != null) {
-            addCopiedBytes(stage.job, event.getDataBytes() + event.getParityBytes());
+            copyAccountant.addShards(stage, event);
             shards.applyShards(stage, worker, event);
         }
-    }
-
-    private static void addCopiedBytes(JobRun job, long byteCount) {
-        job.counters.setCopiedBytes(job.counters.getCopiedBytes() + (double) byteCount);
     }
 
     private static void addTaskTimes(JobReport.Builder counters, TaskSucceeded result) {
@@ -406,7 +406,11 @@ public final class WorkerEvents {
             return;
         }
         if (result.getKind() != TransferKind.TRANSFER_KIND_RESTORE) {
-            addCopiedBytes(job, info.getStoredBytes());
+            copyAccountant.addFile(
+                    job,
+                    findFile(info.getKey()),
+                    info.getStoredBytes(),
+                    result.getKind() == TransferKind.TRANSFER_KIND_DECODE);
         }
         if (partition != null
                 && (result.getKind() != TransferKind.TRANSFER_KIND_RESTORE || result.getStoreCopy())
@@ -429,12 +433,18 @@ public final class WorkerEvents {
         }
     }
 
-    public void applyCorruption(WorkerState worker, PartitionKey key) {
+    /** Returns the partition, run or piece that {@code key} denotes. */
+    private @Nullable Partition findFile(PartitionKey key) {
         Partition partition = findPartition(key);
-        if (partition != null && partition.stage.isPiece(key)) {
-            Division division = partition.task.division;
-            partition = division == null ? null : division.findPiece(Piece.getId(key));
+        if (partition == null || !partition.stage.isPiece(key)) {
+            return partition;
         }
+        Division division = partition.task.division;
+        return division == null ? null : division.findPiece(Piece.getId(key));
+    }
+
+    public void applyCorruption(WorkerState worker, PartitionKey key) {
+        Partition partition = findFile(key);
         if (partition == null) {
             return;
         }

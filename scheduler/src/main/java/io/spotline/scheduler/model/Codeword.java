@@ -10,6 +10,11 @@ public final class Codeword {
     private final long shardBytes;
     private final BitSet shardIndexes = new BitSet();
 
+    /** The shards that relays have had and lost. */
+    private final BitSet lostIndexes = new BitSet(0);
+
+    private boolean isLatestLossAnnounced;
+
     /** The holder that is sending shards, if any. */
     private @Nullable WorkerState sender;
 
@@ -31,6 +36,14 @@ public final class Codeword {
 
     public boolean hasShard(int shardIndex) {
         return shardIndexes.get(shardIndex);
+    }
+
+    public boolean hasLostShard(int shardIndex) {
+        return lostIndexes.get(shardIndex);
+    }
+
+    public boolean isLatestLossAnnounced() {
+        return isLatestLossAnnounced;
     }
 
     /** Returns the number of shards beyond those that a decoding needs; negative if too few. */
@@ -65,6 +78,8 @@ public final class Codeword {
         failedSendCount = 0;
         if (hasShard(shardIndex)) {
             shardIndexes.clear(shardIndex);
+            lostIndexes.set(shardIndex);
+            isLatestLossAnnounced = Objects.requireNonNull(row.getRelay(shardIndex)).isDraining;
             countShard(shardIndex, -1);
         }
     }

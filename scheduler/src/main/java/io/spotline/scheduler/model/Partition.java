@@ -72,6 +72,9 @@ public sealed class Partition permits Piece {
     /** Exceeds the stage's copy count if the holders so far cannot upload or serve it well. */
     public byte minCopyCount;
 
+    /** The most holders that a copy has led to. */
+    private byte maxHolderCount;
+
     Partition(StageRun stage, int index) {
         this(stage, index, Positions.WHOLE_TASK, 0);
     }
@@ -104,6 +107,15 @@ public sealed class Partition permits Piece {
         boolean lacksShards =
                 codeword != null && codeword.isSendingExhausted && !codeword.isDecodable();
         return Math.max(minCopyCount, stage.copies.getHolderTarget(lacksShards));
+    }
+
+    /**
+     * Call before a copy's destination becomes a holder. Returns whether it replaces a lost one.
+     */
+    public boolean recordCopy() {
+        boolean isReplacement = holders.size() < maxHolderCount;
+        maxHolderCount = (byte) Math.max(maxHolderCount, holders.size() + 1);
+        return isReplacement;
     }
 
     public PartitionKey createKey() {

@@ -2,6 +2,9 @@ package io.spotline.scheduler.model;
 
 import io.spotline.protocol.CommandUsages;
 import io.spotline.protocol.message.StageReport;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The figures of one stage that only {@code accounting} records replicate. */
 public final class StageCounters {
@@ -18,6 +21,20 @@ public final class StageCounters {
 
     /** The reservation after a command was killed for memory; 0 before that. */
     public long raisedMemoryBytes;
+
+    private final Map<String, Double> copiedBytesByCause = new TreeMap<>();
+
+    public void addCopiedBytes(String cause, double byteCount) {
+        copiedBytesByCause.merge(cause, byteCount, Double::sum);
+    }
+
+    public Map<String, Double> getCopiedBytesByCause() {
+        return Collections.unmodifiableMap(copiedBytesByCause);
+    }
+
+    public double sumCopiedBytes() {
+        return copiedBytesByCause.values().stream().mapToDouble(Double::doubleValue).sum();
+    }
 
     void raiseMemory(long memoryBytes) {
         raisedMemoryBytes = Math.max(raisedMemoryBytes, memoryBytes);
@@ -53,5 +70,6 @@ public final class StageCounters {
         hasDifferingResults = report.getHasDifferingResults();
         commands.replaceUsages(report.getCommandsList());
         restoredCount = report.getRestoredTaskCount();
+        copiedBytesByCause.putAll(report.getCopiedBytesByCauseMap());
     }
 }

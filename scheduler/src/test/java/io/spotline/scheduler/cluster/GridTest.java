@@ -4,9 +4,11 @@ import static io.spotline.protocol.message.TransferKind.TRANSFER_KIND_DECODE;
 import static io.spotline.protocol.message.TransferOutcome.TRANSFER_OUTCOME_SOURCE_INVALID;
 import static io.spotline.protocol.message.TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
 
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PartitionInfo;
@@ -39,6 +41,7 @@ class GridTest {
     private static final int COLUMN_COUNT = 3;
     private static final int PARITY_COUNT = 2;
     private static final long DIGEST = 1;
+    private static final long SHARD_BYTES = 333;
     private static final long DISK_BUDGET_BYTES = 1_000_000;
     private static final StageKey STAGE =
             StageKey.newBuilder().setJobId(ScriptedCluster.JOB_ID).build();
@@ -104,11 +107,28 @@ class GridTest {
                                 .setRowIndex(relays.getRowIndex())
                                 .addAllShardIndexes(relays.getShardIndexesList())
                                 .addAllRelayIds(listRelayIds(relays))
+                                .setDataBytes(SHARD_BYTES * relays.getShardIndexesCount())
                                 .setIsFinal(true));
     }
 
     private static List<Long> listRelayIds(Relays relays) {
         return relays.getPeersList().stream().map(Peer::getWorkerId).toList();
+    }
+
+    @Test
+    void attributesCopiedBytesToFirstShardsAndRefills() {
+        cluster.removeWorker(listOtherRelayIds(1).getFirst());
+        acknowledgeOrders(producer.workerId());
+
+        JobReport report = cluster.createReport();
+        assertThat(report.getCopiedBytesByCauseMap())
+                .containsOnly(
+                        entry("stripes", (double) WORKER_COUNT * COLUMN_COUNT * SHARD_BYTES),
+                        entry("parity", (double) WORKER_COUNT * PARITY_COUNT * SHARD_BYTES),
+                        entry("refill_after_loss", (double) SHARD_BYTES))
+                .isEqualTo(report.getStages(0).getCopiedBytesByCauseMap());
+        assertThat(report.getCopiedBytes())
+                .isEqualTo((WORKER_COUNT * (COLUMN_COUNT + PARITY_COUNT) + 1.0) * SHARD_BYTES);
     }
 
     @Test
