@@ -1,10 +1,10 @@
 package io.spotline.sql;
 
+import io.spotline.sql.bind.QueryText;
 import io.spotline.sql.bind.ScriptBinder;
 import io.spotline.sql.codegen.JobGenerator;
 import io.spotline.sql.optimize.Optimizer;
 import io.spotline.sql.optimize.PlanPrinter;
-import io.spotline.sql.parse.Script;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Output;
 import io.spotline.sql.plan.QueryException;
@@ -39,10 +39,14 @@ public final class CompiledScript {
      */
     public static CompiledScript compileScript(
             String text, Map<String, String> parameters, ObjectStore store) throws IOException {
+        return compileScript(new QueryText(text, parameters), store);
+    }
+
+    /** Like the other overload, with typed parameters and named tables. */
+    public static CompiledScript compileScript(QueryText query, ObjectStore store)
+            throws IOException {
         try {
-            List<Output> outputs =
-                    ScriptBinder.bindScript(
-                            new Script(text), parameters, new TableFunctions(store));
+            List<Output> outputs = ScriptBinder.bindScript(query, new TableFunctions(store));
             if (outputs.isEmpty()) {
                 throw new QueryException("the script has no SELECT and no COPY");
             }

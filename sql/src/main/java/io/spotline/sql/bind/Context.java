@@ -6,7 +6,6 @@ import io.spotline.sql.parse.SqlException;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.table.TableFunctions;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
@@ -14,7 +13,7 @@ import org.apache.calcite.sql.SqlNode;
 /** What all queries of a script share. */
 record Context(
         Script script,
-        Map<String, String> parameters,
+        QueryText queryText,
         TableFunctions tableFunctions,
         IdentityHashMap<Scope.NamedQuery, Relation> sharedRelations) {
     /** Gives the errors of {@code action} that have no position that of {@code node}. */

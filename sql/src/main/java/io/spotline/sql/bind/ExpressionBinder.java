@@ -165,12 +165,26 @@ record ExpressionBinder(
 
     private Expression bindParameter(SqlNode node) {
         String name = context.script().getParameterName(node);
-        String value = context.parameters().get(name);
+        String value = context.queryText().parameters().get(name);
         if (value == null) {
             throw new QueryException(
                     "the parameter $%s has no value; add --arg %s=VALUE".formatted(name, name));
         }
-        return new Literal(value, UNKNOWN);
+        Literal text = new Literal(value, UNKNOWN);
+        String type = context.queryText().parameterTypes().getOrDefault(name, "");
+        return switch (type.toLowerCase(Locale.ROOT)) {
+            case "" -> text;
+            case "null" -> Literal.createNull(UNKNOWN);
+            case "numeric" -> bindExactNumber(parseNumber(value));
+            case String typeName -> TypeNames.castValue(text, typeName, -1, 0);
+        };
+    }
+
+    private static BigDecimal parseNumber(String text) {
+        if (!text.matches("-?\\d{1,38}(\\.\\d{1,38})?")) {
+            throw new QueryException("%.80s is not a decimal number".formatted(text));
+        }
+        return new BigDecimal(text);
     }
 
     private Expression bindLiteral(SqlLiteral literal) {
@@ -201,9 +215,12 @@ record ExpressionBinder(
 
     private static Expression bindNumber(SqlNumericLiteral number) {
         BigDecimal value = number.getValueAs(BigDecimal.class);
-        if (!number.isExact()) {
-            return new Literal(Doubles.parseText(value.toString()), Scalar.DOUBLE);
-        }
+        return number.isExact()
+                ? bindExactNumber(value)
+                : new Literal(Doubles.parseText(value.toString()), Scalar.DOUBLE);
+    }
+
+    private static Expression bindExactNumber(BigDecimal value) {
         int bitCount = value.scale() == 0 ? value.toBigInteger().bitLength() : Long.SIZE;
         return bitCount < Integer.SIZE
                 ? Literal.createInteger(value.intValue())

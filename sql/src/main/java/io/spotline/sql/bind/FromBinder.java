@@ -140,7 +140,10 @@ record FromBinder(Context context, Scope outer) {
                                                         .formatted(name)));
         Relation relation = context.sharedRelations().get(query);
         if (relation == null) {
-            relation = new QueryBinder(context, query.scope()).bindQuery(query.query()).share();
+            relation =
+                    new QueryBinder(query.context(), query.scope())
+                            .bindQuery(query.query())
+                            .share();
             if (relation.plan() instanceof Plan.Shared) {
                 context.sharedRelations().put(query, relation);
             }

@@ -67,7 +67,8 @@ record QueryBinder(Context context, Scope scope) {
                             item.name.getSimple(),
                             FromBinder.listNames(
                                     Objects.requireNonNullElse(item.columnList, SqlNodeList.EMPTY)),
-                            item.query);
+                            item.query,
+                            context);
         }
         return inner;
     }

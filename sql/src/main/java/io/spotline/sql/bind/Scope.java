@@ -9,23 +9,29 @@ import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of one FROM clause or one named query, inside the enclosing scopes. */
-record Scope(@Nullable Scope outer, List<Field> fields, @Nullable NamedQuery namedQuery) {
+record Scope(@Nullable Scope outer, List<Field> fields, @Nullable QueryName queryName) {
     static final Scope EMPTY = new Scope(null, List.of(), null);
 
-    /** A view or an item of WITH. References bind it in its own {@code scope}. */
-    record NamedQuery(String name, List<String> columnNames, SqlNode query, Scope scope) {}
+    /** A view or an item of WITH. References bind it in its own context and scope. */
+    record NamedQuery(List<String> columnNames, SqlNode query, Context context, Scope scope) {}
+
+    record QueryName(String name, NamedQuery query) {}
 
     Scope withFields(List<Field> innerFields) {
         return new Scope(this, innerFields, null);
     }
 
-    Scope withQuery(String name, List<String> columnNames, SqlNode query) {
-        return new Scope(this, List.of(), new NamedQuery(name, columnNames, query, this));
+    Scope withQuery(String name, List<String> columnNames, SqlNode query, Context context) {
+        return withQuery(name, new NamedQuery(columnNames, query, context, this));
+    }
+
+    Scope withQuery(String name, NamedQuery query) {
+        return new Scope(this, List.of(), new QueryName(name, query));
     }
 
     Optional<NamedQuery> findQuery(String name) {
-        if (namedQuery != null && namedQuery.name.equalsIgnoreCase(name)) {
-            return Optional.of(namedQuery);
+        if (queryName != null && queryName.name.equalsIgnoreCase(name)) {
+            return Optional.of(queryName.query);
         }
         return outer == null ? Optional.empty() : outer.findQuery(name);
     }

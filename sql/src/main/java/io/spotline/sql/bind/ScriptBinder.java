@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.calcite.sql.SqlNode;
 
@@ -28,26 +29,65 @@ public final class ScriptBinder {
     private Scope scope = Scope.EMPTY;
     private boolean hasSelect;
 
-    private ScriptBinder(Context context) {
+    private ScriptBinder(Context context, Map<QueryText, Scope.NamedQuery> boundTables) {
         this.context = context;
+        new TreeMap<>(context.queryText().tables())
+                .forEach(
+                        (name, table) -> {
+                            if (scope.findQuery(name).isPresent()) {
+                                throw new QueryException(
+                                        "the table name \"%s\" occurs twice; names match in any case"
+                                                .formatted(name));
+                            }
+                            if (!boundTables.containsKey(table)) {
+                                boundTables.put(table, bindTable(name, table, boundTables));
+                            }
+                            scope =
+                                    scope.withQuery(
+                                            name, Objects.requireNonNull(boundTables.get(table)));
+                        });
     }
 
     /** Returns the outputs, whose plans are not optimized. */
-    public static List<Output> bindScript(
-            Script script, Map<String, String> parameters, TableFunctions tableFunctions) {
+    public static List<Output> bindScript(QueryText query, TableFunctions tableFunctions) {
+        Script script = new Script(query.text(), "");
         ScriptBinder binder =
                 new ScriptBinder(
-                        new Context(script, parameters, tableFunctions, new IdentityHashMap<>()));
-        for (Statement statement : script.getStatements()) {
+                        new Context(script, query, tableFunctions, new IdentityHashMap<>()),
+                        new IdentityHashMap<>());
+        binder.bindStatements(script.getStatements());
+        return binder.outputs;
+    }
+
+    private Scope.NamedQuery bindTable(
+            String name, QueryText table, Map<QueryText, Scope.NamedQuery> boundTables) {
+        Script script = new Script(table.text(), "table %s, ".formatted(name));
+        List<Statement> statements = script.getStatements();
+        List<Statement> views = statements.subList(0, Math.max(0, statements.size() - 1));
+        if (statements.isEmpty()
+                || !(statements.getLast() instanceof Statement.Select)
+                || !views.stream().allMatch(Statement.CreateView.class::isInstance)) {
+            throw new QueryException(
+                    "the table \"%s\" must be one SELECT, after any views".formatted(name));
+        }
+        ScriptBinder binder =
+                new ScriptBinder(
+                        new Context(
+                                script, table, context.tableFunctions(), context.sharedRelations()),
+                        boundTables);
+        binder.bindStatements(views);
+        return new Scope.NamedQuery(
+                List.of(), statements.getLast().query(), binder.context, binder.scope);
+    }
+
+    private void bindStatements(List<Statement> statements) {
+        for (Statement statement : statements) {
             try {
-                binder.scope =
-                        binder.context.bindAt(
-                                statement.query(), () -> binder.bindStatement(statement));
+                scope = context.bindAt(statement.query(), () -> bindStatement(statement));
             } catch (StackOverflowError _) {
-                throw script.createError(statement.query(), QueryException.NESTING_MESSAGE);
+                throw context.createError(statement.query(), QueryException.NESTING_MESSAGE);
             }
         }
-        return binder.outputs;
     }
 
     /** Returns the scope of the following statements. */
@@ -56,7 +96,7 @@ public final class ScriptBinder {
             if (!view.replaces() && scope.findQuery(view.name()).isPresent()) {
                 throw new QueryException("the view \"%s\" already exists".formatted(view.name()));
             }
-            return scope.withQuery(view.name(), view.columnNames(), view.query());
+            return scope.withQuery(view.name(), view.columnNames(), view.query(), context);
         } else if (hasSelect || (statement instanceof Statement.Select && !outputs.isEmpty())) {
             throw new QueryException("a script has either one SELECT, or COPY statements");
         } else if (statement instanceof Statement.Copy copy) {

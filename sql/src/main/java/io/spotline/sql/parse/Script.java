@@ -46,6 +46,7 @@ public final class Script {
                     .withConformance(SqlConformanceEnum.BABEL);
 
     private final String text;
+    private final String errorPrefix;
     private final List<Token> tokens;
     private final List<Statement> statements = new ArrayList<>();
     // Each token that Calcite gets starts a line, counted over the whole script.
@@ -54,9 +55,10 @@ public final class Script {
     private int lineCount;
     private int tokenIndex;
 
-    /** Throws {@link SqlException} for a syntax error. */
-    public Script(String text) {
+    /** Throws {@link SqlException} for a syntax error. Errors start with {@code errorPrefix}. */
+    public Script(String text, String errorPrefix) {
         this.text = text;
+        this.errorPrefix = errorPrefix;
         tokens = Token.splitScript(text, this::createError);
         tokens.add(new Token(";", text.stripTrailing().length()));
         while (tokenIndex < tokens.size()) {
@@ -99,8 +101,9 @@ public final class Script {
         List<MatchResult> lineEnds = LINE_END.matcher(text).region(0, offset).results().toList();
         int lineStart = lineEnds.isEmpty() ? 0 : lineEnds.getLast().end();
         return new SqlException(
-                "line %d, column %d: %s"
+                "%sline %d, column %d: %s"
                         .formatted(
+                                errorPrefix,
                                 lineEnds.size() + 1,
                                 text.codePointCount(lineStart, offset) + 1,
                                 message));
