@@ -4,6 +4,14 @@
 readonly TOOLS_DIRECTORY=${XDG_CACHE_HOME:-$HOME/.cache}/spotline
 readonly CONDA_DIRECTORY=$TOOLS_DIRECTORY/ci-tools
 readonly VENV_DIRECTORY=$TOOLS_DIRECTORY/venv
+# The oldest Python that the package supports. conda-forge's Airflow cannot be installed with it.
+readonly PYTHON_DIRECTORY=$TOOLS_DIRECTORY/python-3.11
+readonly PYTHON_PACKAGES=(
+  python=3.11 cloudpickle pyarrow tqdm urllib3 numpy pandas polars
+  hatchling pip mypy pandas-stubs types-tqdm pytest pytest-timeout
+)
+readonly AIRFLOW_DIRECTORY=$TOOLS_DIRECTORY/airflow
+readonly AIRFLOW_PACKAGES=(python=3.12 apache-airflow-core cloudpickle pyarrow-core tqdm urllib3)
 readonly JDK_PACKAGE=openjdk-$REQUIRED_JAVA_VERSION-jdk-headless
 
 # Each entry is a program or a library, and its Debian package.
@@ -49,12 +57,36 @@ install_debian_packages() {
   run_apt_get update && run_apt_get install --no-install-recommends "$@"
 }
 
-install_conda_package() {
-  local action=create
+# Installs the packages $2... in the prefix $1, unless it has them all.
+install_conda_environment() {
+  local prefix=$1 action=create package has_all_packages=true
+  shift
+  for package in "$@"; do
+    compgen -G "$prefix/conda-meta/${package%=*}-[0-9]*.json" >/dev/null || has_all_packages=false
+  done
+  ! $has_all_packages || return 0
   has_program micromamba || return
-  [[ ! -d $CONDA_DIRECTORY/conda-meta ]] || action=install
-  echo "bin/test: installing $1 in $CONDA_DIRECTORY"
-  micromamba "$action" --yes --quiet --prefix "$CONDA_DIRECTORY" --channel conda-forge "$1"
+  [[ ! -d $prefix/conda-meta ]] || action=install
+  echo "bin/test: installing $* in $prefix"
+  micromamba "$action" --yes --quiet --prefix "$prefix" --channel conda-forge "$@"
+}
+
+install_conda_package() {
+  install_conda_environment "$CONDA_DIRECTORY" "$1"
+}
+
+# Exports the interpreters that the tests of the Python package and of batch functions use.
+install_test_interpreters() {
+  if [[ -n ${SPOTLINE_TEST_PYTHON:-} ]] || install_conda_environment "$PYTHON_DIRECTORY" "${PYTHON_PACKAGES[@]}"; then
+    export SPOTLINE_TEST_PYTHON=${SPOTLINE_TEST_PYTHON:-$PYTHON_DIRECTORY/bin/python}
+  else
+    skipped_checks+=("the Python package and batch functions; install micromamba, or set SPOTLINE_TEST_PYTHON to an interpreter with ${PYTHON_PACKAGES[*]:1}")
+  fi
+  if install_conda_environment "$AIRFLOW_DIRECTORY" "${AIRFLOW_PACKAGES[@]}"; then
+    export SPOTLINE_TEST_AIRFLOW_PYTHON=$AIRFLOW_DIRECTORY/bin/python
+  else
+    skipped_checks+=("the Airflow task; install micromamba")
+  fi
 }
 
 install_python_package() {
@@ -99,7 +131,7 @@ print_skipped_checks() {
   done
 }
 
-# Exports PATH and JAVA_HOME, or exits with instructions. Checks whose tool is in no Debian
+# Exports PATH, JAVA_HOME and the interpreters, or exits with instructions. Checks whose tool is in no Debian
 # package are added to skipped_checks if that tool cannot be installed.
 install_test_tools() {
   local packages
@@ -127,6 +159,7 @@ install_test_tools() {
     skipped_checks+=("the tests against MinIO; put 'minio' on PATH (conda-forge's minio-server), or install micromamba")
   has_program moto_server || install_conda_package moto || install_python_package 'moto[server]' ||
     skipped_checks+=("the tests of the EC2 driver; put 'moto_server' on PATH (conda-forge's moto)")
+  install_test_interpreters
   can_create_namespaces ||
     skipped_checks+=("the promise checker's runs; run as root, or permit 'unshare --map-root-user --net'")
   if [[ ${SPOTLINE_TEST_STRICT:-} == on ]] && ((${#skipped_checks[@]} > 0)); then

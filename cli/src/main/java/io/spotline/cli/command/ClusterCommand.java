@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
             ClusterUpCommand.class,
             ClusterDownCommand.class,
             ClusterStatusCommand.class,
+            ClusterTemporaryCommand.class,
             ClusterAutoscaleCommand.class
         })
 final class ClusterCommand {}

@@ -15,13 +15,11 @@ import io.spotline.cli.option.WorkerOptions;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.testbed.trace.Trace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -139,7 +137,7 @@ final class TemporaryRun {
                 report = run.submitJob(submission);
                 System.err.print(ResumeFormats.formatReuse(report));
                 if (state == null) {
-                    deleteAttemptsOnClose(cluster, report);
+                    UncommittedParts.deleteOnClose(cluster, report, cluster::addCloseListener);
                 } else {
                     System.err.println("submitted job " + report.getJobId());
                 }
@@ -149,23 +147,12 @@ final class TemporaryRun {
                 state.awaitSavedData(client);
                 // The attempts of any other job can be retained parts.
                 if (report.getState().equals(JobStates.COMPLETED)) {
-                    deleteAttemptsOnClose(cluster, report);
+                    UncommittedParts.deleteOnClose(cluster, report, cluster::addCloseListener);
                 }
             }
             htmlReport.writeReport(report, HtmlReportOption.formatOrigin(timeScale));
             printer.printResult(report);
             return WaitOptions.getExitCode(report).getNumber();
-        }
-    }
-
-    private static void deleteAttemptsOnClose(LocalCluster cluster, JobReport report)
-            throws IOException {
-        if (StorageUris.isS3Uri(report.getOutputUri())) {
-            cluster.addCloseListener(new UncommittedParts(report));
-        } else {
-            long jobId = HexFormat.fromHexDigitsToLong(report.getJobId());
-            cluster.deleteOnClose(
-                    StorageUris.getPath(OutputLayout.getAttemptsUri(report.getOutputUri(), jobId)));
         }
     }
 }

@@ -8,10 +8,12 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +30,24 @@ final class UncommittedParts implements LocalCluster.CloseListener {
     private boolean isAborted;
     private @Nullable AttemptCleaner completedJobCleaner;
 
-    UncommittedParts(JobReport report) {
+    private UncommittedParts(JobReport report) {
         jobId = report.getJobId();
         outputUri = report.getOutputUri();
         attemptsUri = OutputLayout.getAttemptsUri(outputUri, HexFormat.fromHexDigitsToLong(jobId));
+    }
+
+    /**
+     * Leaves local parts to the cluster, and passes a listener for S3 parts to {@code register}.
+     */
+    static void deleteOnClose(
+            LocalCluster cluster, JobReport report, Consumer<LocalCluster.CloseListener> register)
+            throws IOException {
+        UncommittedParts parts = new UncommittedParts(report);
+        if (StorageUris.isS3Uri(parts.outputUri)) {
+            register.accept(parts);
+        } else {
+            cluster.deleteOnClose(StorageUris.getPath(parts.attemptsUri));
+        }
     }
 
     @Override

@@ -57,6 +57,10 @@ public final class WorkerOptions {
         return coreCount == null ? defaultCoreCount : coreCount;
     }
 
+    public void setDefaultCoreCount(int count) {
+        defaultCoreCount = count;
+    }
+
     /** Makes the default workers large enough for the commands of {@code graph}. */
     public void fitCommands(StageGraph graph) {
         for (Stage stage : graph.getStagesList()) {

@@ -1,0 +1,201 @@
+"""Delivers requests to whichever coordinator leads."""
+
+import contextlib
+import ipaddress
+import json
+import socket
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, BinaryIO
+
+import urllib3
+
+from spotline._errors import ClusterUnavailableError, RequestError, SpotlineError
+
+# Every coordinator's certificate is signed for this name.
+_NODE_NAME = "node.spotline.invalid"
+_CONNECT_TIMEOUT_SECONDS = 2.0
+READ_TIMEOUT_SECONDS = 5.0
+_MIN_RETRY_DELAY_SECONDS = 0.05
+_MAX_RETRY_DELAY_SECONDS = 0.5
+_MAX_IDLE_CONNECTION_COUNT = 8
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        address = socket.getaddrinfo(host.strip("[]"), None)[0][4][0]
+    except socket.gaierror:
+        return False
+    return ipaddress.ip_address(address).is_loopback
+
+
+def create_base_url(address: str) -> str:
+    """Converts `[SCHEME://]HOST:PORT`. The default is HTTP on loopback, and otherwise HTTPS."""
+    url = urllib3.util.parse_url(address if "://" in address else f"//{address}")
+    if (
+        url.scheme not in (None, "http", "https")
+        or not url.host
+        or not url.port
+        or url.auth
+        or url.request_uri != "/"
+    ):
+        raise ValueError(f"url={address!r} must have the form https://HOST:PORT")
+    scheme = url.scheme or ("http" if _is_loopback(url.host) else "https")
+    if scheme == "http" and not _is_loopback(url.host):
+        raise ValueError(
+            f"url={address!r} is not a loopback address, so it needs https"
+        )
+    return f"{scheme}://{url.netloc}"
+
+
+def _parse_error(response: urllib3.BaseHTTPResponse) -> dict[str, str]:
+    error = {"code": "", "message": f"HTTP status {response.status}"}
+    # A proxy's error page is not JSON.
+    with contextlib.suppress(ValueError, TypeError):
+        error.update(response.json())
+    return error
+
+
+class LeaderConnection:
+    """Thread-safe. The REST API permits the repetition of every request."""
+
+    def __init__(
+        self,
+        addresses: Sequence[str],
+        token: str,
+        ca_file: Path | None,
+        retry_timeout_seconds: float,
+    ) -> None:
+        # The HTTP client would quote an invalid header, and so the token, in its exception.
+        if not (token and token.isascii() and token.isprintable()):
+            raise ValueError("the token must be one line of printable ASCII characters")
+        self._urls = list(dict.fromkeys(map(create_base_url, addresses)))
+        if not self._urls:
+            raise ValueError("url names no coordinator")
+        if any(url.startswith("https:") for url in self._urls) and not (
+            ca_file and ca_file.is_file()
+        ):
+            raise ValueError("HTTPS requires ca.pem in the credentials directory")
+        self._leader_url = self._urls[0]
+        self._is_closed = False
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._retry_timeout_seconds = retry_timeout_seconds
+        self._pools = urllib3.PoolManager(
+            maxsize=_MAX_IDLE_CONNECTION_COUNT,
+            ca_certs=ca_file,
+            server_hostname=_NODE_NAME,
+        )
+
+    def discover_coordinators(self) -> None:
+        """Adds the coordinators that the leader knows, so that one address permits failover."""
+        status = self.request_json("GET", "/v1/cluster")
+        urls = [create_base_url(node["api_address"]) for node in status["coordinators"]]
+        self._urls = list(dict.fromkeys(self._urls + urls))
+
+    def request_json(
+        self,
+        method: str,
+        path: str,
+        message: dict[str, Any] | None = None,
+        *,
+        read_timeout_seconds: float = READ_TIMEOUT_SECONDS,
+        retry_timeout_seconds: float | None = None,
+    ) -> dict[str, Any]:
+        reply: dict[str, Any] = json.loads(
+            self.request_bytes(
+                method,
+                path,
+                None if message is None else json.dumps(message).encode(),
+                read_timeout_seconds=read_timeout_seconds,
+                retry_timeout_seconds=retry_timeout_seconds,
+            )
+        )
+        return reply
+
+    def request_bytes(
+        self,
+        method: str,
+        path: str,
+        body: bytes | BinaryIO | None = None,
+        *,
+        read_timeout_seconds: float = READ_TIMEOUT_SECONDS,
+        retry_timeout_seconds: float | None = None,
+    ) -> bytes:
+        """Returns the body of the leader's successful reply.
+
+        `read_timeout_seconds` doubles at a coordinator that exceeds it, so a paused one is left
+        early and a slow one still gets to reply. `retry_timeout_seconds` counts from the first
+        failure. The code `planning` is raised as a RequestError, since it is no outage.
+        """
+        if retry_timeout_seconds is None:
+            retry_timeout_seconds = self._retry_timeout_seconds
+        errors_by_url: dict[str, str] = {}
+        read_timeouts_by_url: dict[str, float] = {}
+        deadline = None
+        retry_delay_seconds = _MIN_RETRY_DELAY_SECONDS
+        url = self._leader_url
+        url_index = self._urls.index(url) if url in self._urls else -1
+        while True:
+            leader_address = None
+            read_timeout = read_timeouts_by_url.get(url, read_timeout_seconds)
+            try:
+                response = self._send_request(method, url + path, body, read_timeout)
+            except urllib3.exceptions.HTTPError as exception:
+                errors_by_url[url] = str(exception)
+                if isinstance(exception, urllib3.exceptions.ReadTimeoutError):
+                    read_timeouts_by_url[url] = 2 * read_timeout
+            else:
+                if response.status // 100 == 2:
+                    self._leader_url = url
+                    return response.data
+                error = _parse_error(response)
+                if response.status <= 500 or error["code"] == "planning":
+                    raise RequestError(error["code"], error["message"])
+                errors_by_url[url] = error["message"]
+                leader_address = error.get("leader_api_address")
+            if deadline is None:
+                deadline = time.monotonic() + retry_timeout_seconds
+            elif time.monotonic() > deadline:
+                raise ClusterUnavailableError(
+                    f"no leader served {method} {path} for {retry_timeout_seconds:g} s"
+                    + "".join(f"\n{key}: {text}" for key, text in errors_by_url.items())
+                )
+            if leader_address:
+                url = create_base_url(leader_address)
+            else:
+                # The index is independent of the redirections, so a stale one starves no URL.
+                url_index = (url_index + 1) % len(self._urls)
+                url = self._urls[url_index]
+            time.sleep(retry_delay_seconds)
+            retry_delay_seconds = min(2 * retry_delay_seconds, _MAX_RETRY_DELAY_SECONDS)
+
+    def _send_request(
+        self,
+        method: str,
+        url: str,
+        body: bytes | BinaryIO | None,
+        read_timeout_seconds: float,
+    ) -> urllib3.BaseHTTPResponse:
+        if self._is_closed:
+            raise SpotlineError("the session is closed")
+        headers = dict(self._headers)
+        if body is not None and not isinstance(body, bytes):
+            headers["Content-Length"] = str(body.seek(0, 2))
+            body.seek(0)
+        return self._pools.request(
+            method,
+            url,
+            body=body,
+            headers=headers,
+            retries=False,
+            timeout=urllib3.Timeout(
+                # urllib3 also applies this timeout while it sends the body.
+                connect=read_timeout_seconds if body else _CONNECT_TIMEOUT_SECONDS,
+                read=read_timeout_seconds,
+            ),
+        )
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._pools.clear()

@@ -1,0 +1,164 @@
+"""Failover and TLS, against scripted coordinators."""
+
+import http.server
+import io
+import json
+import socket
+import ssl
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from spotline import ClusterUnavailableError, RequestError
+from spotline._connection import LeaderConnection, create_base_url
+from support import run_launcher
+
+
+class ScriptedCoordinator(http.server.ThreadingHTTPServer):
+    """Repeats the last of its `replies`. Its address is not in the node certificate."""
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.2", 0), ScriptedHandler)
+        self.address = f"127.0.0.2:{self.server_port}"
+        self.replies: list[tuple[int, object]] = [(200, {})]
+        self.requests: list[tuple[str, bytes]] = []
+
+    def start_serving(self) -> None:
+        threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
+
+
+class ScriptedHandler(http.server.BaseHTTPRequestHandler):
+    server: ScriptedCoordinator
+
+    def do_PUT(self) -> None:
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.requests.append((self.headers["Authorization"], body))
+        replies = self.server.replies
+        status, message = replies.pop(0) if len(replies) > 1 else replies[0]
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(json.dumps(message).encode())
+
+
+@pytest.fixture
+def coordinators() -> Iterator[list[ScriptedCoordinator]]:
+    servers = [ScriptedCoordinator(), ScriptedCoordinator()]
+    for server in servers:
+        server.start_serving()
+    yield servers
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+@pytest.fixture
+def paused_address() -> Iterator[str]:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+def create_redirection(address: str) -> tuple[int, object]:
+    return 503, {"code": "not_leader", "message": "no", "leader_api_address": address}
+
+
+def test_follows_redirection_and_sends_whole_body_again(
+    coordinators: list[ScriptedCoordinator],
+) -> None:
+    follower, leader = coordinators
+    follower.replies = [create_redirection(leader.address)]
+    leader.replies = [(503, {"code": "store_unreachable"}), (200, 7)]
+    connection = LeaderConnection([follower.address], "secret", None, 60)
+
+    assert connection.request_bytes("PUT", "/a", io.BytesIO(b"jar")) == b"7"
+    assert leader.requests == [("Bearer secret", b"jar")] * 2
+
+    follower.requests.clear()
+    connection.request_bytes("PUT", "/a")
+    assert follower.requests == []
+
+
+def test_leaves_paused_coordinator_despite_stale_redirection(
+    coordinators: list[ScriptedCoordinator], paused_address: str
+) -> None:
+    follower, leader = coordinators
+    follower.replies = [create_redirection(paused_address)]
+    connection = LeaderConnection(
+        [paused_address, follower.address, leader.address], "t", None, 60
+    )
+
+    assert connection.request_bytes("PUT", "/a", read_timeout_seconds=0.2) == b"{}"
+
+
+def test_raises_refusal_without_repetition(
+    coordinators: list[ScriptedCoordinator],
+) -> None:
+    leader = coordinators[0]
+    leader.replies = [(409, {"code": "output_exists", "message": "a holds data"})]
+
+    with pytest.raises(RequestError, match="a holds data") as raised:
+        LeaderConnection([leader.address], "t", None, 60).request_bytes("PUT", "/a")
+
+    assert raised.value.code == "output_exists"
+    assert len(leader.requests) == 1
+
+
+def test_names_error_of_each_coordinator_after_timeout(
+    coordinators: list[ScriptedCoordinator], paused_address: str
+) -> None:
+    proxy = coordinators[0]
+    proxy.replies = [(502, "Bad Gateway")]
+    connection = LeaderConnection([proxy.address, paused_address], "t", None, 0)
+
+    with pytest.raises(ClusterUnavailableError, match="(?s)HTTP status 502.*timed out"):
+        connection.request_bytes("PUT", "/a", read_timeout_seconds=2)
+
+
+def test_sends_token_only_to_certificate_of_cluster(tmp_path: Path) -> None:
+    for name in ("own", "other"):
+        run_launcher("credentials", "create", tmp_path / name)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "own/node.pem", tmp_path / "own/node-key.pem")
+    with ScriptedCoordinator() as leader:
+        leader.socket = context.wrap_socket(leader.socket, server_side=True)
+        leader.start_serving()
+        urls = [f"https://{leader.address}"]
+
+        with pytest.raises(ClusterUnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+            LeaderConnection(urls, "t", tmp_path / "other/ca.pem", 0).request_bytes(
+                "PUT", "/a"
+            )
+        assert leader.requests == []
+        connection = LeaderConnection(urls, "t", tmp_path / "own/ca.pem", 60)
+        assert connection.request_bytes("PUT", "/a") == b"{}"
+        leader.shutdown()
+
+
+@pytest.mark.parametrize(
+    ("address", "expected_url"),
+    [
+        ("localhost:7400", "http://localhost:7400"),
+        ("[::1]:7400", "http://[::1]:7400"),
+        ("https://127.0.0.1:7400/", "https://127.0.0.1:7400"),
+        ("192.0.2.1:7400", "https://192.0.2.1:7400"),
+    ],
+)
+def test_selects_scheme(address: str, expected_url: str) -> None:
+    assert create_base_url(address) == expected_url
+
+
+@pytest.mark.parametrize(
+    "address",
+    ["", "localhost", "ftp://localhost:1", "localhost:1/v1", "http://192.0.2.1:7400"],
+)
+def test_refuses_invalid_url(address: str) -> None:
+    with pytest.raises(ValueError, match="url="):
+        create_base_url(address)
+
+
+def test_refuses_invalid_token_without_quoting_it() -> None:
+    with pytest.raises(ValueError, match="one line") as raised:
+        LeaderConnection(["127.0.0.1:1"], "secret\nvalue", None, 0)
+
+    assert "secret" not in str(raised.value)
