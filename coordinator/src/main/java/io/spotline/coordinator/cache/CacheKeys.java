@@ -174,7 +174,7 @@ final class CacheKeys {
                 || (expected.getArgumentDigest() != stored.getArgumentDigest()
                         && expected.getStaticStateDigest() != stored.getStaticStateDigest())) {
             difference =
-                    "an argument or a loaded file has changed, and may reach operator '%s' through the Pipeline or the static fields of a library"
+                    "an argument or a loaded file has changed, and may reach operator '%s' through the Pipeline, or the static fields of a library or of the JDK"
                             .formatted(identity.getOpaqueOperatorName());
         } else if (expected.getOperatorNamesDigest() != stored.getOperatorNamesDigest()
                 && stored.getStagesList().stream()

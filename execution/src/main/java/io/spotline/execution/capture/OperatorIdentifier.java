@@ -40,6 +40,7 @@ public final class OperatorIdentifier {
     // The part of the definition that can change a library's state.
     private final Code exposedDefinition;
     private final boolean isDefineIsolated;
+    private final boolean hasGlobalState;
     private final Digest defaultZoneDigest;
     private final IdentityHashMap<Code, Set<String>> readerNamesByCode = new IdentityHashMap<>();
     private final Map<ScopedType, Code> codesByType = new HashMap<>();
@@ -48,8 +49,13 @@ public final class OperatorIdentifier {
     private @Nullable Code pluginCode;
     private @Nullable AliasDigester previousTraversal;
 
-    /** {@code operators} are all those of the job, whose {@code define} has returned. */
-    public OperatorIdentifier(Class<?> jobClass, Iterable<OperatorFunctions> operators) {
+    /**
+     * @param operators all those of the job, whose {@code define} has returned
+     * @param hasGlobalState whether the definition can have left a value in the JDK, which then
+     *     counts as a library that the definition and every operator use
+     */
+    public OperatorIdentifier(Class<?> jobClass, Iterable<OperatorFunctions> operators, boolean hasGlobalState) {
+        this.hasGlobalState = hasGlobalState;
         classes = new JobClasses(jobClass);
         digester =
                 new ValueDigester(
@@ -59,7 +65,7 @@ public final class OperatorIdentifier {
                 CodeDigester.digestDefinition(
                         classes, Scope.DEFINITION, /* includesInitializer= */ true);
         Code initializer = CodeDigester.digestInitializer(classes);
-        isDefineIsolated = DefineIsolation.isIsolated(classes, initializer);
+        isDefineIsolated = !hasGlobalState && DefineIsolation.isIsolated(classes, initializer);
         exposedDefinition =
                 isDefineIsolated
                         ? initializer
@@ -106,11 +112,11 @@ public final class OperatorIdentifier {
     public OperatorIdentity identifyOperator(OperatorFunctions operator) {
         Closure closure = new Closure(Scope.TASK, operator, _ -> true);
         long jarDigest = 0;
-        boolean usesLibrary = closure.reach.compareTo(Reach.LIBRARIES) >= 0;
+        boolean usesLibrary = hasGlobalState || closure.reach.compareTo(Reach.LIBRARIES) >= 0;
         if (usesLibrary) {
             closure = new Closure(Scope.TASK_WITH_LIBRARIES, operator, selectUsedFields(closure));
             closure.addCode(getPluginCode());
-            if (definition.reach().compareTo(Reach.LIBRARIES) >= 0) {
+            if (hasGlobalState || definition.reach().compareTo(Reach.LIBRARIES) >= 0) {
                 // The definition can have left any state in a library's static fields.
                 closure.addReaders(exposedDefinition);
                 jarDigest =

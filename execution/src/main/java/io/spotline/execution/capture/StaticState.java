@@ -3,6 +3,7 @@ package io.spotline.execution.capture;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.api.Pipeline;
 import io.spotline.execution.capture.ValueDigester.Digest;
+import io.spotline.execution.jvm.GlobalStateProbe;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -10,7 +11,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +19,6 @@ import org.jspecify.annotations.Nullable;
  * that the function calls.
  */
 final class StaticState {
-    /** As for a captured logger, their state belongs to the process. */
-    private static final Pattern LOGGING_LIBRARY =
-            Pattern.compile(
-                    "org\\.slf4j\\.|ch\\.qos\\.logback\\.|org\\.apache\\.(logging|log4j|commons\\.logging)\\.");
-
     private StaticState() {}
 
     /**
@@ -38,7 +33,7 @@ final class StaticState {
                     initializedClasses.stream()
                             .sorted(Comparator.comparing(Class::getName))
                             .toList()) {
-                if (LOGGING_LIBRARY.matcher(type.getName()).lookingAt()) {
+                if (GlobalStateProbe.isLoggingClass(type.getName())) {
                     continue;
                 }
                 if (Arrays.stream(type.getDeclaredMethods())

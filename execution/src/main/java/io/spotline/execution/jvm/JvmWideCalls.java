@@ -124,7 +124,7 @@ public final class JvmWideCalls {
                         && member.type().equalsString("(Ljava/util/TimeZone;)V"));
     }
 
-    private static boolean isJvmWide(String className, String methodName) {
+    static boolean isJvmWide(String className, String methodName) {
         // Such a class is not examined. A class loader names itself as the owner of the method.
         return methodName.equals("defineClass")
                 || methodName.startsWith("defineHiddenClass")
@@ -137,7 +137,7 @@ public final class JvmWideCalls {
         return pattern != null && pattern.matcher(methodName).matches();
     }
 
-    private static String getClassName(MemberRefEntry member) {
+    static String getClassName(MemberRefEntry member) {
         return member.owner().asInternalName().replace('/', '.');
     }
 

@@ -77,8 +77,8 @@ public final class ReflectionGuard {
 
     /** Called by a job's class before it invokes {@code target}. */
     public static void checkCall(Executable target) {
-        if (isJvmWide(target)) {
-            announceCall(STACK_WALKER.getCallerClass(), describeMember(target));
+        if (isJvmWide(target) || mayChangeState(target)) {
+            reportTarget(STACK_WALKER.getCallerClass(), target);
         }
     }
 
@@ -92,8 +92,21 @@ public final class ReflectionGuard {
             announceCall(STACK_WALKER.getCallerClass(), "an unknown method " + handle.type());
             return;
         }
+        if (isJvmWide(target) || mayChangeState(target)) {
+            reportTarget(STACK_WALKER.getCallerClass(), target);
+        }
+    }
+
+    private static boolean mayChangeState(Member target) {
+        return GlobalStateProbe.mayChangeState(
+                target.getDeclaringClass().getName(), getMethodName(target));
+    }
+
+    private static void reportTarget(Class<?> caller, Member target) {
         if (isJvmWide(target)) {
-            announceCall(STACK_WALKER.getCallerClass(), describeMember(target));
+            announceCall(caller, describeMember(target));
+        } else {
+            GlobalStateProbe.recordCall(caller);
         }
     }
 
@@ -126,6 +139,7 @@ public final class ReflectionGuard {
     }
 
     private static void announceAccess(Class<?> caller, Object target) {
+        GlobalStateProbe.recordCall(caller);
         if (caller.getClassLoader() instanceof Listener listener) {
             listener.announceJvmWideCall(caller.getName() + " gets private access to " + target);
         }
@@ -146,6 +160,7 @@ public final class ReflectionGuard {
     }
 
     private static void announceCall(Class<?> caller, String target) {
+        GlobalStateProbe.recordCall(caller);
         if (caller.getClassLoader() instanceof Listener listener) {
             listener.announceJvmWideCall(caller.getName() + " calls " + target + " by reflection");
         }

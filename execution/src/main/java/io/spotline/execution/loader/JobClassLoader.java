@@ -7,6 +7,7 @@ import io.spotline.execution.JobFrames;
 import io.spotline.execution.external.ExternalReads;
 import io.spotline.execution.external.ReadProbes;
 import io.spotline.execution.jvm.EngineLibraries;
+import io.spotline.execution.jvm.GlobalStateProbe;
 import io.spotline.execution.jvm.InitializerProbe;
 import io.spotline.execution.jvm.JvmWideCalls;
 import io.spotline.execution.jvm.ReflectionGuard;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * are hidden, so a job can bundle other versions of them.
  */
 public final class JobClassLoader extends URLClassLoader
-        implements ReflectionGuard.Listener, ReadProbes.Loader, InitializerProbe.Listener {
+        implements ReflectionGuard.Listener, ReadProbes.Loader, InitializerProbe.Listener, GlobalStateProbe.Listener {
     static {
         registerAsParallelCapable();
     }
@@ -51,6 +52,8 @@ public final class JobClassLoader extends URLClassLoader
     private volatile ExternalReads externalReads;
     private volatile boolean observesReads;
     private volatile boolean mayChangeJvm;
+    private volatile boolean observesGlobalState;
+    private volatile boolean hasGlobalStateCall;
     private volatile @Nullable InitializedClasses initializedClasses;
 
     /**
@@ -80,6 +83,21 @@ public final class JobClassLoader extends URLClassLoader
         initializedClasses = new InitializedClasses();
     }
 
+    /** Call before the first class is loaded. */
+    public void observeGlobalState() {
+        observesGlobalState = true;
+    }
+
+    @Override
+    public void recordGlobalStateCall() {
+        hasGlobalStateCall = true;
+    }
+
+    /** Returns whether the job can have left a value in the JDK or in a logging library so far. */
+    public boolean hasGlobalStateCall() {
+        return hasGlobalStateCall;
+    }
+
     @Override
     public void recordInitializer(Class<?> type) {
         Objects.requireNonNull(initializedClasses).recordInitializer(type);
@@ -104,6 +122,7 @@ public final class JobClassLoader extends URLClassLoader
                 || name.startsWith("io.spotline.genomics.")
                 || name.equals(ReflectionGuard.class.getName())
                 || name.equals(InitializerProbe.class.getName())
+                || name.equals(GlobalStateProbe.class.getName())
                 || name.equals(ReadProbes.class.getName())) {
             return Job.class.getClassLoader().loadClass(name);
         }
@@ -115,6 +134,7 @@ public final class JobClassLoader extends URLClassLoader
                 announceJvmWideCall(
                         name + " is on the manifest's Class-Path, which is not examined");
                 externalReads.recordUnobservedClass(name);
+                recordGlobalStateCall();
                 if (observer != null) {
                     observer.recordUnobservedClass();
                 }
@@ -125,7 +145,10 @@ public final class JobClassLoader extends URLClassLoader
         JvmWideCalls.findCall(original)
                 .ifPresent(call -> announceJvmWideCall(name + " refers to " + call));
 
-        byte[] classFile = mayChangeJvm ? original : guardReflection(name, original);
+        byte[] classFile = mayChangeJvm && !observesGlobalState ? original : guardReflection(name, original);
+        if (observesGlobalState) {
+            classFile = probeGlobalState(classFile);
+        }
         if (JAR_PATH_GETTERS.stream().anyMatch(new String(classFile, ISO_8859_1)::contains)) {
             jar.requireFileChecks();
         }
@@ -147,8 +170,17 @@ public final class JobClassLoader extends URLClassLoader
         Optional<byte[]> guarded = ReflectionGuard.insertChecks(classFile);
         if (guarded.isEmpty()) {
             announceJvmWideCall("the reflective calls of " + className + " cannot be checked");
+            recordGlobalStateCall();
         }
         return guarded.orElse(classFile);
+    }
+
+    private byte[] probeGlobalState(byte[] classFile) {
+        Optional<byte[]> probed = GlobalStateProbe.insertProbes(classFile);
+        if (probed.isEmpty()) {
+            recordGlobalStateCall();
+        }
+        return probed.orElse(classFile);
     }
 
     @Override

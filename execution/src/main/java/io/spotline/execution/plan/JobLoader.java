@@ -93,8 +93,11 @@ public final class JobLoader {
             classLoader.observeReads(
                     start.getDefinition().getJarSha256(), Readers.selectOwnClasses(className));
         }
-        if (context instanceof DefinitionContext.Client client && client.identifiesBranches()) {
-            classLoader.observeInitializers();
+        if (context instanceof DefinitionContext.Client client) {
+            classLoader.observeGlobalState();
+            if (client.identifiesBranches()) {
+                classLoader.observeInitializers();
+            }
         }
         try {
             return planJob(createJob(classLoader, jar, className), context, classLoader::closeJar);

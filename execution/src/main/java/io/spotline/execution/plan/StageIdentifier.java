@@ -26,17 +26,20 @@ final class StageIdentifier {
     private final Map<Object, Object> initialProperties = Map.copyOf(System.getProperties());
 
     private OptionalLong staticStateDigest = OptionalLong.empty();
+    private boolean hasGlobalState;
 
     /**
      * Call once all branches are defined, and before anything else initializes a class of the job.
      */
     void digestStaticState(Class<?> jobClass) {
         if (jobClass.getClassLoader() instanceof JobClassLoader loader) {
+            hasGlobalState = loader.hasGlobalStateCall();
             staticStateDigest =
                     loader.listInitializedClasses()
+                            .filter(_ -> !hasGlobalState)
                             .map(
                                     types ->
-                                            new OperatorIdentifier(jobClass, List.of())
+                                            new OperatorIdentifier(jobClass, List.of(), hasGlobalState)
                                                     .digestStaticState(types))
                             .orElse(OptionalLong.empty());
         }
@@ -53,7 +56,7 @@ final class StageIdentifier {
                         jobClass,
                         stages.stream()
                                 .flatMap(stage -> stage.content().operators.stream())
-                                .toList());
+                                .toList(), hasGlobalState);
 
         for (PlannedStage stage : stages) {
             StageIdentity identity =
@@ -79,7 +82,7 @@ final class StageIdentifier {
             IntFunction<BranchPlan> planBranch,
             StageGraph.Builder graph) {
         String settings = describeJvmSettings();
-        OperatorIdentifier identifier = new OperatorIdentifier(jobClass, operators);
+        OperatorIdentifier identifier = new OperatorIdentifier(jobClass, operators, hasGlobalState);
         Map<Integer, Set<String>> readerNamesByTemplateIndex = new HashMap<>();
         for (int branchIndex = 0; branchIndex < graph.getBranchesCount(); branchIndex++) {
             BranchShape shape =
@@ -184,6 +187,9 @@ final class StageIdentifier {
                                 changedProperties.put(name.toString(), value);
                             }
                         });
+        initialProperties.keySet().stream()
+                .filter(name -> !System.getProperties().containsKey(name))
+                .forEach(name -> changedProperties.put(name + " is removed", ""));
         return List.of(
                         Locale.getDefault(),
                         Locale.getDefault(Locale.Category.FORMAT),

@@ -69,7 +69,7 @@ class CodeDigesterTest {
                     List.copyOf((List<?>) jobClass.getField("FUNCTIONS").get(null));
             OperatorFunctions operator =
                     new OperatorFunctions("operator", loader.loadClass("Edited$Row"), functions);
-            return new OperatorIdentifier(jobClass, List.of(operator)).identifyOperator(operator);
+            return new OperatorIdentifier(jobClass, List.of(operator), false).identifyOperator(operator);
         }
     }
 

@@ -51,6 +51,7 @@ final class EditedJobs {
                 }
                 public static String readFile(String name) throws Exception { return java.nio.file.Files.readString(java.nio.file.Path.of(name)); }
                 public static Object callByName(String name) throws Exception { return Class.forName(name).getMethod("getValue").invoke(null); }
+                public static void setOption(String value) { java.security.Security.setProperty("edited.value", value); }
                 public static String describeObject(Object value) { return "" + value; }
                 public static long getLinkedValue() { return Jama.Maths.getValue(); }
             }
@@ -74,6 +75,8 @@ final class EditedJobs {
                 Logger(Class<?> type) { name = type.getName(); }
                 public String getName() { return name; }
                 public void info(String message) {}
+                public static String level;
+                public static void setLevel(String value) { level = value; }
             }
             """;
     private static final String LOGGER_FACTORY_SOURCE =

@@ -85,6 +85,7 @@ class StageEditTest {
                     '' | var format = new DateTimeFormatterBuilder().appendText(java.time.temporal.ChronoField.YEAR, Map.of(1970L, "EDIT")).toFormatter(); | format.format(LocalDate.EPOCH)
                     '' | var logger = java.util.logging.Logger.getLogger("EDIT"); | logger.getName()
                     '' | var logger = System.getLogger("EDIT"); | logger.getName()
+                    '' | java.security.Security.setProperty("edited.value", "EDIT"); | java.security.Security.getProperty("edited.value")
                     '' | TimeZone.setDefault(new SimpleTimeZone(EDIT, "Lab")); | new Date(0)
                     '' | var zone = TimeZone.getTimeZone("Asia/Tokyo"); zone.setRawOffset(EDIT); TimeZone.setDefault(zone); | new Date(0)
                     public static long getScore() { return EDIT; } | '' | com.vendor.library.Library.describeObject(Edited.class)

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The branch "a" calls a library, and the argument {@code sheet} adds another branch. */
 class StaticStateTest {
@@ -52,6 +53,10 @@ class StaticStateTest {
             '' | ''
             '' | Library.describeObject(sheet);
             '' | Library.callback = System.err;
+            static void setOption() { java.security.Security.setProperty("edited.value", "unused"); } | ''
+            '' | java.util.logging.Logger.getLogger("edited").fine(java.net.URI.create(sheet).getPath());
+            '' | callUnchecked(() -> java.security.MessageDigest.getInstance("MD5")).digest(sheet.getBytes());
+            '' | callUnchecked(() -> String.class.getMethod("length").invoke(sheet));
             '' | Library.setting = 3; Library.callback = new ArrayList<>(List.of("fixed"));
             static { com.vendor.library.Library.callback = new Mapper(null); } | ''
             static final org.slf4j.Logger LOG = org.slf4j.LoggerFactory.getLogger(Edited.class); | LOG.info(Library.describeObject(sheet));
@@ -103,6 +108,27 @@ class StaticStateTest {
         StageIdentity identity = identifyBranch(buildJar(members, setup, expression), "a");
 
         assertThat(identity.getOpaqueOperatorName()).isNotEmpty();
+        assertThat(identity.hasStaticStateDigest()).isFalse();
+    }
+
+    /** A function can read such state without a call that reveals it, so this one makes none. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "java.security.Security.setProperty(\"edited.value\", sheet);",
+                "Library.setOption(sheet);",
+                "Map.of(\"edited.value\", sheet).forEach(java.security.Security::setProperty);",
+                "callUnchecked(() -> java.security.Security.class.getMethod(\"setProperty\", String.class, String.class).invoke(null, \"edited.value\", sheet));",
+                "((Map<Object, Object>) java.security.Security.getProvider(\"SUN\")).put(\"edited.value\", sheet);",
+                "java.util.logging.Logger.getLogger(\"edited\").setLevel(java.util.logging.Level.parse(\"\" + sheet.length()));",
+                "callUnchecked(() -> org.slf4j.Logger.class.getMethod(\"setLevel\", String.class).invoke(null, sheet));",
+                "org.slf4j.Logger.setLevel(sheet);"
+            })
+    void globalStateMakesEveryOperatorDependOnTheArguments(String setup) throws Exception {
+        StageIdentity identity = identifyBranch(buildJar("", setup, "1"), "a");
+
+        assertThat(identity.getOpaqueOperatorName()).isNotEmpty();
+        assertThat(identity.getUnknownOperatorName()).isEmpty();
         assertThat(identity.hasStaticStateDigest()).isFalse();
     }
 }
