@@ -35,6 +35,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BranchesIT {
     private static final JobOptions CACHE_OPTIONS =
@@ -208,6 +210,29 @@ class BranchesIT {
                                     .build());
             assertThat(cluster.awaitState(jobId, JobStates.FAILED).getFailure().getMessage())
                     .contains("exited with status 1.");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "sleep 60 & kill $!; wait $!; exit 1, completed",
+        "sleep 60 & kill -KILL $!; wait $!; echo Killed >&2; exit 1, completed",
+        "timeout 0.1 sleep 60; exit 1, failed"
+    })
+    void excludesBranchThatKillsItsHelperButNotAfterATimeout(String script, String expectedState)
+            throws Exception {
+        Map<String, String> arguments = new HashMap<>(createArguments(List.of("s1", "crashing")));
+        arguments.put("crash", script);
+        try (TestCluster cluster = new TestCluster(directory, "killedHelper")) {
+            String jobId =
+                    cluster.submitJob(
+                            SampleBranchesJob.class,
+                            arguments,
+                            TestCluster.OUTPUT_URI,
+                            JobOptions.newBuilder().setMaxFailedBranchCount(1).build());
+
+            assertThat(cluster.awaitState(jobId, expectedState).getFailedBranchesCount())
+                    .isEqualTo(expectedState.equals(JobStates.COMPLETED) ? 1 : 0);
         }
     }
 

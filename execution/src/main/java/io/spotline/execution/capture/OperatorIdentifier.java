@@ -54,7 +54,8 @@ public final class OperatorIdentifier {
      * @param hasGlobalState whether the definition can have left a value in the JDK, which then
      *     counts as a library that the definition and every operator use
      */
-    public OperatorIdentifier(Class<?> jobClass, Iterable<OperatorFunctions> operators, boolean hasGlobalState) {
+    public OperatorIdentifier(
+            Class<?> jobClass, Iterable<OperatorFunctions> operators, boolean hasGlobalState) {
         this.hasGlobalState = hasGlobalState;
         classes = new JobClasses(jobClass);
         digester =

@@ -35,7 +35,10 @@ import org.jspecify.annotations.Nullable;
  * are hidden, so a job can bundle other versions of them.
  */
 public final class JobClassLoader extends URLClassLoader
-        implements ReflectionGuard.Listener, ReadProbes.Loader, InitializerProbe.Listener, GlobalStateProbe.Listener {
+        implements ReflectionGuard.Listener,
+                ReadProbes.Loader,
+                InitializerProbe.Listener,
+                GlobalStateProbe.Listener {
     static {
         registerAsParallelCapable();
     }
@@ -145,7 +148,8 @@ public final class JobClassLoader extends URLClassLoader
         JvmWideCalls.findCall(original)
                 .ifPresent(call -> announceJvmWideCall(name + " refers to " + call));
 
-        byte[] classFile = mayChangeJvm && !observesGlobalState ? original : guardReflection(name, original);
+        byte[] classFile =
+                mayChangeJvm && !observesGlobalState ? original : guardReflection(name, original);
         if (observesGlobalState) {
             classFile = probeGlobalState(classFile);
         }

@@ -263,7 +263,7 @@ final class CommandProcess implements Closeable {
             failure += ", and " + exception.getMessage();
         }
         if (failure != null) {
-            throw createFailure(failure).withExit(exit);
+            throw createFailure(failure).withExit(exit, memory.isKilledForMemory());
         }
     }
 

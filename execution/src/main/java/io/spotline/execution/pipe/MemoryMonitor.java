@@ -22,7 +22,6 @@ import java.util.stream.Stream;
  */
 final class MemoryMonitor {
     private static final Duration MAX_SAMPLE_INTERVAL = Duration.ofSeconds(1);
-    private static final int SIGKILL = 9;
     private static final Pattern RESIDENT_KIB = Pattern.compile("\nVmRSS:\\s*(\\d+)");
     private static final Pattern PEAK_KIB = Pattern.compile("\nVmHWM:\\s*(\\d+)");
     private static final Pattern OOM_KILL_COUNT = Pattern.compile("\noom_kill (\\d+)");
@@ -63,7 +62,7 @@ final class MemoryMonitor {
     void recordExit(ProcessExit exit) {
         peakBytes = Math.max(getPeakBytes(), exit.peakResidentBytes());
         isKilledForMemory =
-                exit.getSignal() == SIGKILL
+                exit.getSignal() == ProcessExit.SIGKILL
                         || (exit.status() != 0 && readOomKillCount() > initialOomKillCount);
     }
 

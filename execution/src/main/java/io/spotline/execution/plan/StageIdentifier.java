@@ -39,7 +39,8 @@ final class StageIdentifier {
                             .filter(_ -> !hasGlobalState)
                             .map(
                                     types ->
-                                            new OperatorIdentifier(jobClass, List.of(), hasGlobalState)
+                                            new OperatorIdentifier(
+                                                            jobClass, List.of(), hasGlobalState)
                                                     .digestStaticState(types))
                             .orElse(OptionalLong.empty());
         }
@@ -56,7 +57,8 @@ final class StageIdentifier {
                         jobClass,
                         stages.stream()
                                 .flatMap(stage -> stage.content().operators.stream())
-                                .toList(), hasGlobalState);
+                                .toList(),
+                        hasGlobalState);
 
         for (PlannedStage stage : stages) {
             StageIdentity identity =

@@ -227,7 +227,8 @@ public final class ChildProcess implements Closeable {
                 if (pid < 0) {
                     return;
                 } else if (pid == leaderPid && exit == null) {
-                    finishProcess(describeExit(status, usage, programPeakBytes, tracedStatuses));
+                    finishProcess(
+                            describeExit(status, usage, programPeakBytes, tracedStatuses, tracer));
                 } else if (tracer != null && (status & 0xff) == STOPPED_STATUS) {
                     tracer.handleStop(pid, status);
                 } else if (tracer != null) {
@@ -242,7 +243,11 @@ public final class ChildProcess implements Closeable {
                 killProcesses();
                 finishProcess(
                         new ProcessExit(
-                                ProcessExit.SIGNAL_STATUS_BASE + 9, Duration.ZERO, 0, Set.of()));
+                                ProcessExit.SIGNAL_STATUS_BASE + ProcessExit.SIGKILL,
+                                Duration.ZERO,
+                                0,
+                                Set.of(),
+                                Set.of()));
             }
         }
     }
@@ -261,7 +266,8 @@ public final class ChildProcess implements Closeable {
             int waitStatus,
             MemorySegment usage,
             long programPeakBytes,
-            Set<Integer> tracedStatuses) {
+            Set<Integer> tracedStatuses,
+            @Nullable ProcessTracer tracer) {
         long[] fields = usage.toArray(JAVA_LONG);
         long leaderPeakBytes = getPeakBytes(usage);
         Libc.GETRUSAGE.callFunction(/* RUSAGE_SELF */ 0, usage.address());
@@ -269,7 +275,8 @@ public final class ChildProcess implements Closeable {
                 convertStatus(waitStatus),
                 Duration.ofSeconds(fields[0] + fields[2], 1000 * (fields[1] + fields[3])),
                 leaderPeakBytes > getPeakBytes(usage) ? leaderPeakBytes : programPeakBytes,
-                Set.copyOf(tracedStatuses));
+                Set.copyOf(tracedStatuses),
+                tracer == null ? Set.of() : tracer.listSentSignals());
     }
 
     private static long getPeakBytes(MemorySegment usage) {

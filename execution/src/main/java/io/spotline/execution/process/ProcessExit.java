@@ -11,12 +11,18 @@ import java.util.Set;
  * @param peakResidentBytes the peak of the largest single process. Without a {@link ProcessTracer},
  *     the kernel reports at least the peak of this JVM, so a smaller one is 0.
  * @param tracedStatuses those of the descendants that had ended by then; empty without a tracer
+ * @param sentSignals see {@link ProcessTracer#listSentSignals}; empty without a tracer
  */
 public record ProcessExit(
-        int status, Duration cpuTime, long peakResidentBytes, Set<Integer> tracedStatuses) {
+        int status,
+        Duration cpuTime,
+        long peakResidentBytes,
+        Set<Integer> tracedStatuses,
+        Set<Integer> sentSignals) {
     private static final int MAX_SIGNAL = 64;
 
     public static final int SIGNAL_STATUS_BASE = 128;
+    public static final int SIGKILL = 9;
 
     /**
      * Returns the number of the signal, or 0. As in a shell, a status of 128 plus one counts as

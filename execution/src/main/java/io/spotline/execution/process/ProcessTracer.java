@@ -1,5 +1,7 @@
 package io.spotline.execution.process;
 
+import java.util.Set;
+
 /** Follows a process with ptrace. All calls come from the one thread that waits for it. */
 public interface ProcessTracer {
     /** Called while {@code pid} waits to execute its program. */
@@ -9,4 +11,7 @@ public interface ProcessTracer {
     void handleStop(int pid, int waitStatus);
 
     void handleExit(int pid);
+
+    /** Returns the signals that the processes have sent to each other so far. */
+    Set<Integer> listSentSignals();
 }

@@ -20,14 +20,14 @@ public final class TaskDefects {
 
     /**
      * What shells, loaders and runtimes print for a missing program, a missing file outside the
-     * working directory, or a lack of memory or disk space.
+     * working directory, a timeout, or a lack of memory or disk space.
      */
     private static final Pattern MACHINE_ERROR =
             Pattern.compile(
                     "^cannot start |command not found|: not found$|Cannot run program|error while loading shared libraries|ModuleNotFoundError"
                             + "|Unable to access jarfile|Can't locate \\S+ in @INC|there is no package called"
                             + "|(^|[\\s'\"])/\\S[^\\n]{0,300}No such file or directory|No such file or directory: '/"
-                            + "|\\bKilled\\b|bad_alloc|MemoryError|(?i:out of memory|memory exhausted|(fail(ed)? to|cannot|couldn't|could not|unable to) allocate)"
+                            + "|\\bKilled\\b|TimeoutExpired|bad_alloc|MemoryError|(?i:out of memory|memory exhausted|(fail(ed)? to|cannot|couldn't|could not|unable to) allocate)"
                             + "|No space left on device|Disk quota exceeded",
                     Pattern.MULTILINE);
 
@@ -48,7 +48,7 @@ public final class TaskDefects {
     private static boolean dependsOnMachine(Throwable cause) {
         return switch (cause) {
             case MalformedRecordException _ -> false;
-            case Classified classified when !classified.isTaskDefect() -> true;
+            case Classified classified -> !classified.isTaskDefect();
             case VirtualMachineError _,
                     LinkageError _,
                     InterruptedException _,
@@ -61,7 +61,11 @@ public final class TaskDefects {
                     FileNotFoundException _,
                     StorageException _ ->
                     true;
-            default -> MACHINE_ERROR.matcher(String.valueOf(cause.getMessage())).find();
+            default -> reportsMachineError(String.valueOf(cause.getMessage()));
         };
+    }
+
+    public static boolean reportsMachineError(String message) {
+        return MACHINE_ERROR.matcher(message).find();
     }
 }

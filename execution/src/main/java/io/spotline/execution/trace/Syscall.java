@@ -43,6 +43,7 @@ record Syscall(Operation operation, int pathIndex, boolean hasDirectory) {
         BIND,
         SECCOMP,
         PTRACE,
+        KILL,
         UNOBSERVABLE
     }
 
@@ -85,6 +86,7 @@ record Syscall(Operation operation, int pathIndex, boolean hasDirectory) {
         addDescriptorCalls(Operation.BIND, 49);
         addDescriptorCalls(Operation.SECCOMP, 317);
         addDescriptorCalls(Operation.PTRACE, 101);
+        addDescriptorCalls(Operation.KILL, 62);
         // System V and POSIX IPC, keys, the kernel's log, file events, other processes and BPF
         addDescriptorCalls(
                 Operation.UNOBSERVABLE,

@@ -1,9 +1,15 @@
 package io.spotline.execution.trace;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.spotline.execution.process.ProcessTracer;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Dispatches the ptrace stops of one process and its descendants. */
 final class Tracer implements ProcessTracer {
@@ -15,6 +21,7 @@ final class Tracer implements ProcessTracer {
     private final Ptrace ptrace = new Ptrace();
     private final IgnoredSignals ignoredSignals = new IgnoredSignals(ptrace);
     private final Map<Integer, AccessRecorder.Completion> completionsByPid = new HashMap<>();
+    private final Set<Integer> sentSignals = new HashSet<>();
     private final AccessRecorder recorder;
     private final SyscallDecoder decoder;
 
@@ -75,7 +82,12 @@ final class Tracer implements ProcessTracer {
     }
 
     private void handleSyscall(int pid, int event, Ptrace.SyscallInfo info) throws IOException {
-        if (event == EVENT_SECCOMP) {
+        if (event == EVENT_SECCOMP
+                && info.architecture() == SeccompFilter.AUDIT_ARCH_X86_64
+                && Syscall.getSyscall((int) info.numberOrResult()).operation()
+                        == Syscall.Operation.KILL) {
+            recordSignal(pid, (int) info.arguments()[0], (int) info.arguments()[1]);
+        } else if (event == EVENT_SECCOMP) {
             AccessRecorder.Completion completion = decoder.decodeSyscall(pid, info);
             if (completion != null) {
                 completionsByPid.put(pid, completion);
@@ -87,6 +99,23 @@ final class Tracer implements ProcessTracer {
                 completion.recordResult(info.numberOrResult() >= 0);
             }
         }
+    }
+
+    /**
+     * A process signals itself to pass on a signal that it has received, and whether {@code
+     * timeout} acts depends on the machine.
+     */
+    private void recordSignal(int senderPid, int targetPid, int signal) throws IOException {
+        if (senderPid != targetPid
+                && !Files.readString(Path.of("/proc/" + senderPid, "comm"), ISO_8859_1)
+                        .equals("timeout\n")) {
+            sentSignals.add(signal);
+        }
+    }
+
+    @Override
+    public Set<Integer> listSentSignals() {
+        return Set.copyOf(sentSignals);
     }
 
     @Override

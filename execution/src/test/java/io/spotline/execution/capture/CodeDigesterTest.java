@@ -69,7 +69,8 @@ class CodeDigesterTest {
                     List.copyOf((List<?>) jobClass.getField("FUNCTIONS").get(null));
             OperatorFunctions operator =
                     new OperatorFunctions("operator", loader.loadClass("Edited$Row"), functions);
-            return new OperatorIdentifier(jobClass, List.of(operator), false).identifyOperator(operator);
+            return new OperatorIdentifier(jobClass, List.of(operator), false)
+                    .identifyOperator(operator);
         }
     }
 

@@ -9,6 +9,7 @@ import io.spotline.execution.trace.TracedScripts.Result;
 import io.spotline.execution.trace.TracedScripts.Trace;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -93,6 +94,11 @@ class TracerTest {
         @Override
         public void handleExit(int pid) {
             tracer.handleExit(pid);
+        }
+
+        @Override
+        public Set<Integer> listSentSignals() {
+            return tracer.listSentSignals();
         }
     }
 
