@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from promises.clients import COLLECTION_TIMEOUT_SECONDS
 from promises.configuration import (
     get_configuration,
     list_baseline_kinds,
@@ -18,7 +19,7 @@ from promises.history import Json
 from promises.summary import format_result
 from promises.workload import Workload
 
-RUN_TIMEOUT_SECONDS = 420
+RUN_TIMEOUT_SECONDS = 420 + COLLECTION_TIMEOUT_SECONDS
 
 
 def run_in_namespaces(workload: Workload, directory: Path, arguments: list[str]) -> str:

@@ -16,10 +16,12 @@ from itertools import repeat
 from pathlib import Path
 
 from promises.api_client import TERMINAL_STATES, ApiClient
+from promises.branch_plans import expand_branches
 from promises.branch_reference import MAX_FAILED_BRANCH_COUNTS
 from promises.configuration import get_configuration, list_baseline_kinds
 from promises.decision_log import decode_decision
 from promises.history import (
+    CACHE_PREFIX,
     EXPORT_PREFIX,
     FAULT_FREE_KEY_PREFIX,
     FinalState,
@@ -50,6 +52,8 @@ FILE_TIME_TOLERANCE_SECONDS = 0.02
 # The length of the fault-free period after which an unfinished job is a violation.
 COMPLETION_TIMEOUT_SECONDS = 120
 CLEANUP_TIMEOUT_SECONDS = 20
+# The leader collects the caches every 5 minutes.
+COLLECTION_TIMEOUT_SECONDS = 300
 AUDIT_TIMEOUT_SECONDS = 5
 MAX_FAULT_FREE_GROUP_COUNT = 6
 
@@ -121,6 +125,10 @@ class Clients:
                 expected_files,
                 stages,
                 deployment.store_directory is not None,
+                {
+                    kind: expand_branches(request["graph"])
+                    for kind, request in self.requests.items()
+                },
             )
         )
 
@@ -437,17 +445,15 @@ class Clients:
                     file_times[prefix + name] = path.stat().st_ctime
         return file_times
 
-    def list_unfinished_uploads(self) -> list[str]:
-        """Omit those in caches, which the collector aborts only minutes later."""
-        return [
-            path
+    def has_cache_uploads(self) -> bool:
+        return any(
+            path.startswith(CACHE_PREFIX)
             for path in self.store.list_unfinished_uploads()
-            if not path.startswith(f"{STORE_PATH}/caches/")
-        ]
+        )
 
     def is_store_clean(self, outputs: list[OutputRead]) -> bool:
         return not (
-            self.list_unfinished_uploads() or self.list_temporary_objects(outputs)
+            self.store.list_unfinished_uploads() or self.list_temporary_objects(outputs)
         )
 
     def download_output(self, output: OutputRead) -> None:
@@ -525,6 +531,7 @@ class Clients:
         )
         # The coordinator closes a connection that is idle during the following waits.
         cluster_errors = self.find_cluster_errors(api)
+        wait_until(lambda: not self.has_cache_uploads(), COLLECTION_TIMEOUT_SECONDS)
         wait_until(lambda: self.is_store_clean(outputs), CLEANUP_TIMEOUT_SECONDS)
         has_commands = bool(self.configuration.slow_job_kinds)
         if has_commands:
@@ -536,7 +543,7 @@ class Clients:
                 job_logs,
                 cluster_errors,
                 self.list_temporary_objects(outputs),
-                self.list_unfinished_uploads(),
+                self.store.list_unfinished_uploads(),
                 count_hanging_commands() if has_commands else 0,
                 self.read_file_times(),
             )

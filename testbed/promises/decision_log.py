@@ -97,6 +97,14 @@ def decode_record(kind: str, body: Message) -> Json:
             return {
                 "key": body.get_bytes(4).decode(),
                 "cache_generation": body.get_message(800).integers[3],
+                # The lookups that have an entry and no reason for a miss.
+                "found_branch_indexes": [
+                    index
+                    for index, lookup in enumerate(
+                        map(Message, body.get_message(800).strings[2])
+                    )
+                    if lookup.strings[1] and not lookup.strings[2]
+                ],
             }
         case "branch_failed":
             return {"name": body.get_message(2).get_bytes(800).decode()}

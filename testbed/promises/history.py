@@ -11,6 +11,7 @@ from typing import Any, TypeVar, get_args
 
 Json = dict[str, Any]
 # Starts the key of a job that runs after all faults and other jobs.
+CACHE_PREFIX = "cluster/state/caches/"
 FAULT_FREE_KEY_PREFIX = "fault-free-"
 # A job's key follows this prefix in the destination of its export.
 EXPORT_PREFIX = "output/exports/"
@@ -31,6 +32,8 @@ class Settings:
     stages: dict[str, list[Json]]
     # A directory has no request log: only the writes of its remaining files are known.
     has_directory_store: bool = False
+    # The result of `expand_branches`, by job kind.
+    branch_stages: dict[str, list[Json]] = field(default_factory=dict)
 
 
 @dataclass

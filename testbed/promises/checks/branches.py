@@ -24,15 +24,8 @@ def list_branch_jobs(timeline: Timeline) -> list[Job]:
 
 
 def get_exclusion_time(job: Job, name: str) -> float:
-    return min(
-        (
-            record.earliest
-            for record in job.records
-            if record.fields["kind"] == "branch_failed"
-            and record.fields["name"] == name
-        ),
-        default=math.inf,
-    )
+    record = job.find_exclusion(name)
+    return record.earliest if record else math.inf
 
 
 def check_failed_branches(timeline: Timeline) -> Iterator[str]:

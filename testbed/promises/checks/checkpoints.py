@@ -40,14 +40,22 @@ def list_saved_records(job: Job) -> list[LoggedRecord]:
 def get_cover_time(
     job: Job, stage: int, get_time: Callable[[LoggedRecord], float]
 ) -> float:
-    """Return when saved checkpoints and finished sinks covered all consumers of `stage`."""
+    """Return when saved checkpoints, finished sinks and exclusions covered all consumers of `stage`."""
+    branch_name = job.get_stage(stage).get("branch_name")
     consumer_times = []
     for consumer in job.list_consumers(stage):
+        if branch_name is None and job.is_in_cache(consumer):
+            consumer_times.append(-math.inf)
+            continue
         is_sink = not job.list_consumers(consumer)
         record = job.find_record("stage_completed" if is_sink else "saved", consumer)
         own_time = get_time(record) if record else math.inf
         consumer_times.append(min(own_time, get_cover_time(job, consumer, get_time)))
-    return max(consumer_times, default=math.inf)
+    exclusion = job.find_exclusion(branch_name)
+    return min(
+        max(consumer_times, default=math.inf),
+        get_time(exclusion) if exclusion else math.inf,
+    )
 
 
 def check_checkpoint_durability(timeline: Timeline) -> Iterator[str]:
@@ -119,13 +127,10 @@ def check_checkpoint_retention(timeline: Timeline) -> Iterator[str]:
     for job in timeline.jobs:
         for record in list_saved_records(job):
             stage = record.fields["stage"]
-            release_time = job.get_earliest_time("released", stage)
-            # The plan does not have the edges to and from the stages of branches.
-            if not job.has_branches():
-                release_time = max(
-                    release_time,
-                    get_cover_time(job, stage, lambda covering: covering.earliest),
-                )
+            release_time = max(
+                job.get_earliest_time("released", stage),
+                get_cover_time(job, stage, lambda covering: covering.earliest),
+            )
             allowed_time = min(
                 release_time,
                 job.get_earliest_time("ended"),
@@ -202,7 +207,7 @@ def get_corruption_time(timeline: Timeline, job: Job, stage: int) -> float:
                 fault.time
                 for fault in timeline.select_faults("output_damage")
                 if fault.targets[0] in job.ids
-                and job.stages[stage].get("output_name") in fault.targets[1:]
+                and job.get_stage(stage).get("output_name") in fault.targets[1:]
             ),
             *(
                 get_corruption_time(timeline, job, consumer)
@@ -230,7 +235,7 @@ def check_no_rollback(timeline: Timeline) -> Iterator[str]:
     for job in timeline.jobs:
         sample_indexes: dict[int, int] = {}
         for event in job.task_events:
-            stage = job.find_stage(event.operator)
+            stage = job.find_task_stage(event)
             record = job.find_record("saved", stage)
             safe_time = min(
                 record.latest if record else math.inf,

@@ -5,7 +5,6 @@ from collections import Counter
 from collections.abc import Iterator
 
 from promises.api_client import TERMINAL_STATES
-from promises.branch_reference import MAX_FAILED_BRANCH_COUNTS
 from promises.checks.timeline import Job, Timeline
 from promises.counting_reference import FAILING_RESUMABLE_JOB_KINDS
 from promises.history import FAULT_FREE_KEY_PREFIX
@@ -167,7 +166,6 @@ def check_failover(timeline: Timeline) -> Iterator[str]:
         if job.submission.kind in (
             "throwing",
             "changed_input",
-            *MAX_FAILED_BRANCH_COUNTS,
             *FAILING_RESUMABLE_JOB_KINDS,
         ):
             continue

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from promises.api_client import TERMINAL_STATES
 from promises.checks.timeline import Job, Timeline, get_node_name
-from promises.history import ProcessEvent
+from promises.history import CACHE_PREFIX, ProcessEvent
 
 # The default worker timeout of 3 s, and 1 s of slack.
 STALL_DETECTION_SECONDS = 4
@@ -183,6 +183,9 @@ def check_cleanup(timeline: Timeline) -> Iterator[str]:
         for path in timeline.final_state.temporary_objects
     ]
     for path in timeline.final_state.unfinished_uploads:
+        if path.startswith(CACHE_PREFIX):
+            yield f"the multipart upload of {path} remains after the collection of caches"
+            continue
         creations = [
             request
             for request in timeline.requests

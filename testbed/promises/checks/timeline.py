@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from promises.branch_reference import PARTITIONS_PER_SAMPLE
 from promises.history import (
     Call,
     Decision,
@@ -45,6 +46,8 @@ class LoggedRecord:
 class Job:
     submission: Submission
     stages: list[Json]
+    # These are numbered after `stages`.
+    branch_stages: list[Json]
     ids: set[str] = field(default_factory=set)
     calls: list[Call] = field(default_factory=list)
     observations: list[tuple[Call, Json]] = field(default_factory=list)
@@ -91,8 +94,23 @@ class Job:
             default=math.inf,
         )
 
-    def has_branches(self) -> bool:
-        return any(stage.get("is_template") for stage in self.stages)
+    def get_stage(self, stage_index: int) -> Json:
+        return (self.stages + self.branch_stages)[stage_index]
+
+    def find_exclusion(self, branch_name: str | None) -> LoggedRecord | None:
+        for record in self.records:
+            if (
+                record.fields["kind"] == "branch_failed"
+                and record.fields["name"] == branch_name
+            ):
+                return record
+        return None
+
+    def is_in_cache(self, stage_index: int) -> bool:
+        """Whether the submission has found an entry for the stage's branch."""
+        record = self.find_record("submitted")
+        indexes = record.fields.get("found_branch_indexes", []) if record else []
+        return self.get_stage(stage_index).get("branch_index") in indexes
 
     def list_reused_stages(self) -> set[int]:
         return {
@@ -126,10 +144,11 @@ class Job:
             if "partitioned" in self.submission.kind
             else ()
         )
-        return [
+        return [*self.get_stage(stage_index).get("gathering_stages", [])] + [
             index
-            for index, stage in enumerate(self.stages)
-            if any(
+            for index, stage in enumerate(self.stages + self.branch_stages)
+            if not stage.get("is_template")
+            and any(
                 source.get("stage_index", 0) == stage_index
                 and source.get("kind") not in unread_kinds
                 for source in stage.get("inputs", [])
@@ -147,6 +166,17 @@ class Job:
                 for source in stage.get("inputs", [])
             )
         )
+
+    def find_task_stage(self, event: TaskEvent) -> int:
+        """Return the stage of the task's own branch instead of a template stage."""
+        name = f"s{event.partition_index // PARTITIONS_PER_SAMPLE}"
+        for index, stage in enumerate(self.branch_stages, len(self.stages)):
+            if (
+                stage["branch_name"] == name
+                and event.operator in stage["operator_names"]
+            ):
+                return index
+        return self.find_stage(event.operator)
 
 
 class Timeline:
@@ -192,7 +222,11 @@ class Timeline:
             if request.operation in DELETE_OPERATIONS and request.status in (200, 204)
         ]
         jobs_by_key = {
-            submission.key: Job(submission, self.settings.stages[submission.kind])
+            submission.key: Job(
+                submission,
+                self.settings.stages[submission.kind],
+                self.settings.branch_stages.get(submission.kind, []),
+            )
             for submission in history.select_events(Submission)
         }
         self.jobs = list(jobs_by_key.values())
