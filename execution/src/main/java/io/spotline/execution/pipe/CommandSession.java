@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The session and process group of one command. Its {@code kill 0} does not reach the worker, and a
  * notice to the worker's process group does not reach it. A watchdog process kills the session at
- * the end of its stdin, so that the command also ends if the JVM is killed. Thread-safe.
+ * the end of its stdin, so that the command also ends if the JVM is killed. A traced command ends
+ * with its tracer, so it gets a watchdog only to be killed. Thread-safe.
  */
 public final class CommandSession {
     private static final String MARKER_VARIABLE = "SPOTLINE_COMMAND";
@@ -62,44 +63,49 @@ public final class CommandSession {
     }
 
     private final Path workingDirectory;
-    private final Process watchdog;
     private volatile List<Integer> sessionIds = List.of();
+    private @Nullable Process watchdog;
+    private boolean isEnded;
 
     /** The worker attributes a process to its job by {@code workingDirectory}. */
-    CommandSession(Path workingDirectory) throws IOException {
+    CommandSession(Path workingDirectory) {
         this.workingDirectory = workingDirectory;
-        ProcessBuilder builder =
-                new ProcessBuilder("setsid", "sh", "-c", WATCHDOG_SCRIPT, WATCHDOG_NAME)
-                        .directory(workingDirectory.toFile())
-                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                        .redirectError(ProcessBuilder.Redirect.DISCARD);
-        builder.environment().put(MARKER_VARIABLE, "1");
-        watchdog = builder.start();
     }
 
-    /** Call once. The program starts only after the watchdog knows its session. */
-    ChildProcess startProcess(
+    /** Call once. The program starts only after a tracer or the watchdog knows it. */
+    synchronized ChildProcess startProcess(
             List<String> arguments, Map<String, String> environment, @Nullable ProcessTracer tracer)
             throws IOException {
         Map<String, String> markedEnvironment = new HashMap<>(environment);
         markedEnvironment.put(MARKER_VARIABLE, "1");
-        ChildProcess process = null;
+        ChildProcess process =
+                new ChildProcess(arguments, markedEnvironment, workingDirectory, tracer);
         try {
-            process = new ChildProcess(arguments, markedEnvironment, workingDirectory, tracer);
             sessionIds = process.listSessionIds();
-            OutputStream input = watchdog.getOutputStream();
-            input.write(
-                    (sessionIds.getFirst() + " " + sessionIds.getLast() + "\n").getBytes(US_ASCII));
-            input.flush();
+            if (!process.isTraced()) {
+                startWatchdog(workingDirectory);
+            }
             process.executeProgram();
             return process;
         } catch (IOException | RuntimeException exception) {
-            if (process != null) {
-                process.close();
-            }
+            process.close();
             releaseSession();
             throw exception;
         }
+    }
+
+    private Process startWatchdog(Path directory) throws IOException {
+        ProcessBuilder builder =
+                new ProcessBuilder("setsid", "sh", "-c", WATCHDOG_SCRIPT, WATCHDOG_NAME)
+                        .directory(directory.toFile())
+                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                        .redirectError(ProcessBuilder.Redirect.DISCARD);
+        builder.environment().put(MARKER_VARIABLE, "1");
+        watchdog = builder.start();
+        OutputStream input = watchdog.getOutputStream();
+        input.write((sessionIds.getFirst() + " " + sessionIds.getLast() + "\n").getBytes(US_ASCII));
+        input.flush();
+        return watchdog;
     }
 
     /** A tick is 10 ms of CPU time. */
@@ -158,19 +164,28 @@ public final class CommandSession {
     }
 
     /** Ends the watchdog, and leaves the session's processes running. */
-    void releaseSession() {
-        // Process.destroyForcibly would also close the stdin, which the watchdog acts on.
-        watchdog.toHandle().destroyForcibly();
+    synchronized void releaseSession() {
+        isEnded = true;
+        if (watchdog != null) {
+            // Process.destroyForcibly would also close the stdin, which the watchdog acts on.
+            watchdog.toHandle().destroyForcibly();
+        }
     }
 
     /** Kills the session's processes, unless it has been released. */
-    void killSession() {
-        try {
-            watchdog.getOutputStream().close();
-        } catch (IOException _) {
-            // The watchdog has exited. The worker kills the orphans at the job's end.
+    synchronized void killSession() {
+        if (isEnded) {
+            return;
         }
-        waitDespiteInterrupt(() -> watchdog.waitFor(KILL_TIMEOUT));
+        isEnded = true;
+        try {
+            // The command may have deleted its working directory.
+            Process killer = watchdog == null ? startWatchdog(Path.of("/")) : watchdog;
+            killer.getOutputStream().close();
+            waitDespiteInterrupt(() -> killer.waitFor(KILL_TIMEOUT));
+        } catch (IOException _) {
+            // No watchdog runs. The worker kills the orphans at the job's end.
+        }
     }
 
     /** Also waits on a thread that was interrupted before the call, as in a cancelled task. */

@@ -49,6 +49,8 @@ public final class ChildProcess implements Closeable {
     private final ReadableByteChannel output;
     private final ReadableByteChannel errors;
     private final CountDownLatch exitLatch = new CountDownLatch(1);
+    private final CountDownLatch monitorEndLatch = new CountDownLatch(1);
+    private volatile boolean isTraced;
     private volatile int leaderPid;
     private volatile int programPid;
     private volatile @Nullable ProcessExit exit;
@@ -141,6 +143,16 @@ public final class ChildProcess implements Closeable {
         return exitLatch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
+    /** If so, the kernel kills the program and its descendants when this JVM ends. */
+    public boolean isTraced() {
+        return isTraced;
+    }
+
+    /** Returns whether all descendants are known to have exited, which needs a tracer. */
+    public boolean waitForDescendants(Duration timeout) throws InterruptedException {
+        return isTraced && monitorEndLatch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
     public Optional<ProcessExit> findExit() {
         return Optional.ofNullable(exit);
     }
@@ -182,15 +194,14 @@ public final class ChildProcess implements Closeable {
             @Nullable ProcessTracer tracer, CompletableFuture<Boolean> handshake) {
         try {
             programPid = readProgramPid();
-            if (tracer != null) {
-                tracer.attachProcess(programPid);
-            }
+            isTraced = tracer != null && tracer.attachProcess(programPid);
             handshake.complete(true);
         } catch (Throwable failure) {
             killProcesses();
             handshake.completeExceptionally(failure);
         }
         waitForProcesses(tracer);
+        monitorEndLatch.countDown();
     }
 
     /** Nothing follows the line before {@link #executeProgram}, and a pipe does not divide it. */

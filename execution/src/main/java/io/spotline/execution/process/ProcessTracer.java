@@ -4,8 +4,8 @@ import java.util.Set;
 
 /** Follows a process with ptrace. All calls come from the one thread that waits for it. */
 public interface ProcessTracer {
-    /** Called while {@code pid} waits to execute its program. */
-    void attachProcess(int pid);
+    /** Called while {@code pid} waits to execute its program. Returns whether it is traced. */
+    boolean attachProcess(int pid);
 
     /** Must resume {@code pid}, for which {@code wait4} has returned {@code waitStatus}. */
     void handleStop(int pid, int waitStatus);

@@ -31,7 +31,7 @@ final class Tracer implements ProcessTracer {
     }
 
     @Override
-    public void attachProcess(int pid) {
+    public boolean attachProcess(int pid) {
         try {
             if (!System.getProperty("os.arch").equals("amd64")) {
                 throw new IOException("the processor is not x86-64");
@@ -40,9 +40,11 @@ final class Tracer implements ProcessTracer {
             ptrace.waitForStop(pid);
             SeccompFilter.installFilter(ptrace, pid);
             ptrace.resumeProcess(pid, /* stopsAtSyscall= */ false, 0);
+            return true;
         } catch (IOException exception) {
             ptrace.detachProcess(pid);
             recorder.markUnproven("its command could not be traced: " + exception.getMessage());
+            return false;
         }
     }
 

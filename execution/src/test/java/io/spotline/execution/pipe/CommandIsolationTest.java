@@ -11,9 +11,11 @@ import io.spotline.api.Job;
 import io.spotline.execution.RandomlyDividedJob;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
+import io.spotline.execution.external.DependencyDigester;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.execution.plan.JobLoader;
 import io.spotline.execution.process.ChildProcess;
+import io.spotline.execution.trace.CommandObserver;
 import io.spotline.protocol.message.FailureKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The signals, the session and the stderr of commands. */
@@ -131,13 +134,18 @@ class CommandIsolationTest {
 
     /** A killed JVM closes the watchdog's stdin, as {@code killSession} does. */
     @ParameterizedTest
-    @ValueSource(strings = {"env", "setsid"})
-    void killsAllProcessGroupsOfTheSession(String program) throws Exception {
+    @CsvSource({"env, false", "setsid, false", "env, true", "setsid, true"})
+    void killsAllProcessGroupsOfTheSession(String program, boolean isTraced) throws Exception {
+        CommandObserver observer =
+                new CommandObserver(new DependencyDigester(""), List.of(directory), false);
         Path pidFile = directory.resolve("pid");
         CommandSession session = new CommandSession(directory);
         String script = "timeout 600 sh -c 'echo $$ >pid; exec sleep 600' & wait";
         ChildProcess process =
-                session.startProcess(List.of(program, "sh", "-c", script), System.getenv(), null);
+                session.startProcess(
+                        List.of(program, "sh", "-c", script),
+                        System.getenv(),
+                        isTraced ? observer.createTracer() : null);
         waitUntil("the orphan runs", () -> pidFile.toFile().length() > 0);
 
         session.killSession();

@@ -79,11 +79,11 @@ class TracerTest {
 
     private record RefusedTracer(ProcessTracer tracer) implements ProcessTracer {
         @Override
-        public void attachProcess(int pid) {
+        public boolean attachProcess(int pid) {
             Ptrace ptrace = new Ptrace();
             assertThat(ptrace.seizeProcess(pid)).isZero();
             assertThatNoException().isThrownBy(() -> ptrace.waitForStop(pid));
-            tracer.attachProcess(pid);
+            return tracer.attachProcess(pid);
         }
 
         @Override
