@@ -8,49 +8,57 @@ import io.spotline.sql.optimize.PlanPrinter;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Output;
 import io.spotline.sql.plan.QueryException;
+import io.spotline.sql.plan.ResultEncoding;
 import io.spotline.sql.table.TableFunctions;
 import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 
 /** A script with its plans and its jar, which depend on the files' present statistics. */
 public final class CompiledScript {
     public static final String JOB_CLASS_NAME = JobGenerator.JOB_CLASS_NAME;
 
-    /** The output with the rows of a SELECT, one JSON array per line. */
+    /** The output with the rows of a SELECT. */
     public static final String RESULT_NAME = Output.RESULT_NAME;
 
     private final List<Output> outputs;
     private final byte[] jar;
 
-    private CompiledScript(List<Output> outputs) throws IOException {
+    /**
+     * What a script is planned for.
+     *
+     * @param store holds the files that the script reads
+     * @param workingDirectory resolves their relative paths
+     */
+    public record Environment(
+            ObjectStore store, Path workingDirectory, ResultEncoding resultEncoding) {}
+
+    private CompiledScript(List<Output> outputs, ResultEncoding resultEncoding) throws IOException {
         this.outputs = outputs;
-        jar = JobGenerator.generateJar(outputs);
+        jar = JobGenerator.generateJar(outputs, resultEncoding);
     }
 
     /**
-     * Plans {@code text}, in which {@code $name} stands for one of the {@code parameters}.
+     * Plans {@code query}.
      *
-     * @param store holds the files that the script reads
      * @throws io.spotline.sql.parse.SqlException for an invalid or unsupported statement
      * @throws QueryException for a script that is refused as a whole
      */
-    public static CompiledScript compileScript(
-            String text, Map<String, String> parameters, ObjectStore store) throws IOException {
-        return compileScript(new QueryText(text, parameters), store);
-    }
-
-    /** Like the other overload, with typed parameters and named tables. */
-    public static CompiledScript compileScript(QueryText query, ObjectStore store)
+    public static CompiledScript compileScript(QueryText query, Environment environment)
             throws IOException {
         try {
-            List<Output> outputs = ScriptBinder.bindScript(query, new TableFunctions(store));
+            List<Output> outputs =
+                    ScriptBinder.bindScript(
+                            query,
+                            new TableFunctions(
+                                    environment.store(), environment.workingDirectory()));
             if (outputs.isEmpty()) {
                 throw new QueryException("the script has no SELECT and no COPY");
             }
-            return new CompiledScript(Optimizer.optimizeOutputs(outputs));
+            return new CompiledScript(
+                    Optimizer.optimizeOutputs(outputs), environment.resultEncoding());
         } catch (StackOverflowError _) {
             throw new QueryException(QueryException.NESTING_MESSAGE);
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.sql.bind.QueryText;
+import io.spotline.sql.plan.ResultEncoding;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
@@ -22,7 +23,8 @@ final class ComposedQueryTest {
 
     private static CompiledScript compileQuery(QueryText query) throws IOException {
         try (ObjectStore store = ObjectStores.createDefault()) {
-            return CompiledScript.compileScript(query, store);
+            return CompiledScript.compileScript(
+                    query, new CompiledScript.Environment(store, Path.of(""), ResultEncoding.JSON));
         }
     }
 

@@ -10,6 +10,8 @@ import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.execution.plan.JobLoader;
 import io.spotline.format.partition.Compression;
+import io.spotline.sql.bind.QueryText;
+import io.spotline.sql.plan.ResultEncoding;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
@@ -73,7 +75,9 @@ final class QueryChecker implements AutoCloseable {
 
     /** The script starts on line 2, after the views. */
     CompiledScript compileScript(String script, Map<String, String> parameters) throws IOException {
-        return CompiledScript.compileScript(resolveRoot(views + "\n" + script), parameters, store);
+        return CompiledScript.compileScript(
+                new QueryText(resolveRoot(views + "\n" + script), parameters),
+                new CompiledScript.Environment(store, Path.of(""), ResultEncoding.JSON));
     }
 
     void runScript(CompiledScript script, LocalRunner.Options options, Path output)

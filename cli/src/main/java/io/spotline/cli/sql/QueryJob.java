@@ -9,9 +9,11 @@ import com.google.gson.JsonParser;
 import io.spotline.cli.error.CommandException;
 import io.spotline.cli.error.ExitCode;
 import io.spotline.sql.CompiledScript;
+import io.spotline.sql.bind.QueryText;
 import io.spotline.sql.parse.SqlException;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.QueryException;
+import io.spotline.sql.plan.ResultEncoding;
 import io.spotline.storage.input.Globs;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
@@ -39,7 +41,11 @@ public final class QueryJob implements Closeable {
             throws IOException {
         this.store = store;
         try {
-            script = CompiledScript.compileScript(text, parameters, store);
+            script =
+                    CompiledScript.compileScript(
+                            new QueryText(text, parameters),
+                            new CompiledScript.Environment(
+                                    store, Path.of(""), ResultEncoding.JSON));
         } catch (SqlException | QueryException exception) {
             throw new CommandException(ExitCode.REFUSED, String.valueOf(exception.getMessage()));
         }

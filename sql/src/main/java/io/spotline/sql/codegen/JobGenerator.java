@@ -12,6 +12,7 @@ import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
 import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Output;
+import io.spotline.sql.plan.ResultEncoding;
 import io.spotline.sql.runtime.Formats;
 import io.spotline.sql.runtime.Steps;
 import java.io.ByteArrayOutputStream;
@@ -31,6 +32,7 @@ import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
@@ -44,10 +46,15 @@ public final class JobGenerator {
     private final JobBuilder job = new JobBuilder();
     private final PlanLowering lowering = new PlanLowering(job);
 
-    private JobGenerator() {}
+    private final ResultEncoding resultEncoding;
 
-    public static byte[] generateJar(List<Output> outputs) throws IOException {
-        JobGenerator generator = new JobGenerator();
+    private JobGenerator(ResultEncoding resultEncoding) {
+        this.resultEncoding = resultEncoding;
+    }
+
+    public static byte[] generateJar(List<Output> outputs, ResultEncoding resultEncoding)
+            throws IOException {
+        JobGenerator generator = new JobGenerator(resultEncoding);
         outputs.forEach(output -> output.locateErrors(() -> generator.addOutput(output)));
         generator.job.define.addJobClass(generator.job.classes, ClassDesc.of(JOB_CLASS_NAME));
         SortedMap<String, byte[]> classFiles = generator.job.classes.getClassFiles();
@@ -99,25 +106,14 @@ public final class JobGenerator {
         List<String> names = columns.stream().map(Column::getName).toList();
         Expression values = ListFunctions.createMixedList(columns);
         switch (output.format()) {
-            case Output.Format.Parquet _ -> {
-                // A column is optional whatever this run's input allows, so that outputs agree.
-                RowType type =
-                        job.getRowType(
-                                columns.stream()
-                                        .map(
-                                                column ->
-                                                        new Component(
-                                                                column.type().toExternal(),
-                                                                true,
-                                                                false,
-                                                                column.getName()))
-                                        .toList());
-                job.define.addCall(
-                        Dataset.class,
-                        "writeParquet",
-                        job.mapRows(rows, type, columns.stream().map(Casts::toExternal).toList()),
-                        output.name());
-            }
+            case Output.Format.Parquet _ -> writeParquet(output, rows, names);
+            case Output.Format.Result _ when resultEncoding == ResultEncoding.PARQUET ->
+                    writeParquet(
+                            output,
+                            rows,
+                            IntStream.range(0, names.size())
+                                    .mapToObj(index -> "c" + index)
+                                    .toList());
             case Output.Format.Result _ ->
                     writeLines(
                             output,
@@ -153,6 +149,27 @@ public final class JobGenerator {
                             compression);
         }
         return rows;
+    }
+
+    private void writeParquet(Output output, Rows rows, List<String> names) {
+        List<Column> columns = output.columns();
+        // A column is optional whatever this run's input allows, so that outputs agree.
+        RowType type =
+                job.getRowType(
+                        IntStream.range(0, columns.size())
+                                .mapToObj(
+                                        index ->
+                                                new Component(
+                                                        columns.get(index).type().toExternal(),
+                                                        true,
+                                                        false,
+                                                        names.get(index)))
+                                .toList());
+        job.define.addCall(
+                Dataset.class,
+                "writeParquet",
+                job.mapRows(rows, type, columns.stream().map(Casts::toExternal).toList()),
+                output.name());
     }
 
     private void writeLines(

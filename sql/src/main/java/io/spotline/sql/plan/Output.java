@@ -19,7 +19,7 @@ public record Output(
     public static final String RESULT_NAME = "result";
 
     public sealed interface Format {
-        /** The rows of a SELECT, for the client: one JSON array per line. */
+        /** The rows of a SELECT, for the client. */
         record Result() implements Format {}
 
         record Parquet() implements Format {}

@@ -23,17 +23,15 @@ record InputFiles(ObjectStore store, String glob, List<ObjectInfo> objects) {
         T apply(ObjectInfo object) throws IOException;
     }
 
-    static InputFiles listFiles(ObjectStore store, String glob) {
+    static InputFiles listFiles(ObjectStore store, String glob, Path workingDirectory) {
         try {
+            String absoluteGlob = StorageUris.resolveGlob(glob, workingDirectory);
             List<ObjectInfo> objects =
-                    IndexFiles.removeIndexFiles(
-                            Globs.expandGlob(
-                                    store,
-                                    StorageUris.resolveGlob(glob, Path.of("").toAbsolutePath())));
+                    IndexFiles.removeIndexFiles(Globs.expandGlob(store, absoluteGlob));
             if (objects.isEmpty()) {
                 throw new QueryException("no file matches " + glob);
             }
-            return new InputFiles(store, glob, objects);
+            return new InputFiles(store, absoluteGlob, objects);
         } catch (IllegalArgumentException exception) {
             throw new QueryException(String.valueOf(exception.getMessage()));
         } catch (IOException exception) {

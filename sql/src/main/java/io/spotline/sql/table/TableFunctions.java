@@ -9,6 +9,8 @@ import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SqlType.Scalar;
 import io.spotline.sql.runtime.Integers;
 import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StorageUris;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +19,13 @@ import java.util.function.Supplier;
 /** The table functions of one script, which inspects each table's files once. */
 public final class TableFunctions {
     private final ObjectStore store;
+    private final Path workingDirectory;
     // Each result has new columns.
     private final Map<TableArguments, Supplier<Plan.Project>> plannersByCall = new HashMap<>();
 
-    public TableFunctions(ObjectStore store) {
+    public TableFunctions(ObjectStore store, Path workingDirectory) {
         this.store = store;
+        this.workingDirectory = workingDirectory;
     }
 
     /** Returns the table, whose assignments are the columns that a query sees. */
@@ -31,12 +35,10 @@ public final class TableFunctions {
 
     private Supplier<Plan.Project> inspectTable(TableArguments arguments) {
         return switch (arguments.functionName()) {
-            case "read_parquet" ->
-                    ParquetTables.inspectFiles(InputFiles.listFiles(store, arguments.getGlob()));
+            case "read_parquet" -> ParquetTables.inspectFiles(listFiles(arguments.getGlob()));
             case "read_csv" ->
                     CsvTables.inspectFiles(
-                            InputFiles.listFiles(
-                                    store,
+                            listFiles(
                                     arguments.getGlob(
                                             "delim",
                                             "header",
@@ -46,22 +48,21 @@ public final class TableFunctions {
                             arguments);
             case "read_bam" ->
                     SequencingTables.inspectAlignments(
-                            InputFiles.listFiles(store, arguments.getGlob("reference")),
-                            arguments.findText("reference").orElse(""));
-            case "read_fastq" ->
-                    SequencingTables.inspectReads(InputFiles.listFiles(store, arguments.getGlob()));
-            case "read_bed" ->
-                    SequencingTables.inspectRegions(
-                            InputFiles.listFiles(store, arguments.getGlob()));
+                            listFiles(arguments.getGlob("reference")),
+                            arguments
+                                    .findText("reference")
+                                    .filter(glob -> !glob.isEmpty())
+                                    .map(glob -> StorageUris.resolveGlob(glob, workingDirectory))
+                                    .orElse(""));
+            case "read_fastq" -> SequencingTables.inspectReads(listFiles(arguments.getGlob()));
+            case "read_bed" -> SequencingTables.inspectRegions(listFiles(arguments.getGlob()));
             case "read_gtf" ->
-                    SequencingTables.inspectFeatures(
-                            InputFiles.listFiles(store, arguments.getGlob()), "readGtf");
+                    SequencingTables.inspectFeatures(listFiles(arguments.getGlob()), "readGtf");
             case "read_gff" ->
-                    SequencingTables.inspectFeatures(
-                            InputFiles.listFiles(store, arguments.getGlob()), "readGff");
+                    SequencingTables.inspectFeatures(listFiles(arguments.getGlob()), "readGff");
             case "read_vcf" ->
                     VcfTables.inspectFiles(
-                            InputFiles.listFiles(store, arguments.getGlob("genotypes")),
+                            listFiles(arguments.getGlob("genotypes")),
                             arguments.getFlag("genotypes", false));
             case "generate_series" -> () -> planSeries(arguments);
             default ->
@@ -69,6 +70,10 @@ public final class TableFunctions {
                             "the table function %s is unknown; use read_parquet, read_csv, read_bam, read_fastq, read_vcf, read_bed, read_gtf, read_gff or generate_series"
                                     .formatted(arguments.functionName()));
         };
+    }
+
+    private InputFiles listFiles(String glob) {
+        return InputFiles.listFiles(store, glob, workingDirectory);
     }
 
     private static Plan.Project planSeries(TableArguments arguments) {
