@@ -130,6 +130,7 @@ public final class Coordinator implements AutoCloseable {
                                 config.minWorkerCount(),
                                 config.workerTimeout(),
                                 config.autoscaling(),
+                                config.webhook(),
                                 environment.cleanupDelays(),
                                 environment.collectionInterval(),
                                 clock,

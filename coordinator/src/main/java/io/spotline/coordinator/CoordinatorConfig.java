@@ -1,10 +1,12 @@
 package io.spotline.coordinator;
 
+import io.spotline.coordinator.tenure.WebhookConfig;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.scheduler.AutoscalingConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -28,7 +30,8 @@ public record CoordinatorConfig(
         int minWorkerCount,
         Duration workerTimeout,
         Duration electionTimeout,
-        AutoscalingConfig autoscaling) {
+        AutoscalingConfig autoscaling,
+        Optional<WebhookConfig> webhook) {
     public static final int DEFAULT_MIN_WORKER_COUNT = 1;
     public static final Duration DEFAULT_WORKER_TIMEOUT = Duration.ofSeconds(3);
     public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(500);
@@ -75,7 +78,8 @@ public record CoordinatorConfig(
                 DEFAULT_MIN_WORKER_COUNT,
                 DEFAULT_WORKER_TIMEOUT,
                 DEFAULT_ELECTION_TIMEOUT,
-                AutoscalingConfig.OFF);
+                AutoscalingConfig.OFF,
+                Optional.empty());
     }
 
     private static void validateTimeout(String name, Duration timeout) {

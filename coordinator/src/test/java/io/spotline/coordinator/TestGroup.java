@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import io.spotline.coordinator.replication.RaftAdmin;
 import io.spotline.coordinator.tenure.LeaderContext;
+import io.spotline.coordinator.tenure.WebhookConfig;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.FreePorts;
 import io.spotline.protocol.Releases;
@@ -42,6 +43,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -66,6 +68,7 @@ public final class TestGroup implements AutoCloseable {
     volatile Duration collectionInterval = LeaderContext.DEFAULT_COLLECTION_INTERVAL;
     final Map<Integer, Duration> clockOffsetsByIndex = new ConcurrentHashMap<>();
     String storeName = "store";
+    Optional<WebhookConfig> webhook = Optional.empty();
     int snapshotInterval = SNAPSHOT_INTERVAL;
 
     private final Coordinator[] members;
@@ -103,7 +106,10 @@ public final class TestGroup implements AutoCloseable {
     }
 
     void startMember(int index) throws IOException {
-        startMember(index, createConfig(index));
+        startMember(
+                index,
+                CoordinatorConfig.DEFAULT_WORKER_TIMEOUT,
+                CoordinatorConfig.DEFAULT_ELECTION_TIMEOUT);
     }
 
     void startMember(int index, Duration workerTimeout, Duration electionTimeout)
@@ -120,7 +126,8 @@ public final class TestGroup implements AutoCloseable {
                         config.minWorkerCount(),
                         workerTimeout,
                         electionTimeout,
-                        config.autoscaling()));
+                        config.autoscaling(),
+                        webhook));
     }
 
     void startMember(int index, CoordinatorConfig memberConfig) throws IOException {

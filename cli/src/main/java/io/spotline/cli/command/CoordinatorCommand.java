@@ -5,12 +5,14 @@ import io.spotline.cli.option.Converters;
 import io.spotline.cli.option.MemberOptions;
 import io.spotline.coordinator.Coordinator;
 import io.spotline.coordinator.CoordinatorConfig;
+import io.spotline.coordinator.tenure.WebhookConfig;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -77,6 +79,12 @@ final class CoordinatorCommand implements Callable<Integer> {
             description = "The longest time that a driver needs to start a worker. Default: 4m.")
     private Duration workerStartupTime = AutoscalingConfig.DEFAULT_WORKER_STARTUP_TIME;
 
+    @Option(
+            names = "--webhook-stall-time",
+            paramLabel = "DURATION",
+            description = "A stall this long is posted to $SPOTLINE_WEBHOOK_URL. Default: 5m.")
+    private Duration webhookStallTime = WebhookConfig.DEFAULT_STALL_TIME;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         CoordinatorConfig config =
@@ -94,7 +102,10 @@ final class CoordinatorCommand implements Callable<Integer> {
                                 maxWorkerCount,
                                 workerStartupTime,
                                 maxOnDemandCount,
-                                AutoscalingConfig.FleetPolicy.LEAST_COST));
+                                AutoscalingConfig.FleetPolicy.LEAST_COST),
+                        Optional.ofNullable(System.getenv("SPOTLINE_WEBHOOK_URL"))
+                                .filter(url -> !url.isEmpty())
+                                .map(url -> new WebhookConfig(url, webhookStallTime)));
         // SIGTERM needs no handler: a coordinator acknowledges only what is already durable.
         Coordinator.start(config).awaitTermination();
         return ExitCode.SUCCESS.getNumber();

@@ -97,16 +97,19 @@ final class JobReporter {
                     boolean isLogged =
                             decisionSequencesByJobId.getOrDefault(jobId, 0L)
                                     <= leader.getDecisions().getLoggedSequence();
-                    summaries.add(
-                            replaceUnloggedTimes(jobId, report, isLogged).toBuilder()
-                                    .clearStages()
-                                    .clearDecisions()
-                                    .clearFailedBranches()
-                                    .clearTimeline()
-                                    .clearBreakdown()
-                                    .build());
+                    summaries.add(summarizeReport(replaceUnloggedTimes(jobId, report, isLogged)));
                 });
         return summaries;
+    }
+
+    static JobReport summarizeReport(JobReport report) {
+        return report.toBuilder()
+                .clearStages()
+                .clearDecisions()
+                .clearFailedBranches()
+                .clearTimeline()
+                .clearBreakdown()
+                .build();
     }
 
     /** Has the latest accounting of {@code jobs} logged, unless the store is slow. */

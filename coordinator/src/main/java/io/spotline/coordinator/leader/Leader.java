@@ -130,6 +130,9 @@ final class Leader implements PublishingTenure {
     private void runDecisionWriter() throws IOException, InterruptedException {
         long leaderEpoch = decisions.startTenure(clock);
         upgradeJobs();
+        if (context.webhook().isPresent()) {
+            WebhookNotifier.startNotifications(this, context.webhook().get());
+        }
         streamUndecidedJobs().map(JobMetadata::getJobId).forEach(outputFinder::startCheck);
         SchedulerConfig config =
                 new SchedulerConfig(

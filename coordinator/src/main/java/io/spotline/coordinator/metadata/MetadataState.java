@@ -34,6 +34,7 @@ public final class MetadataState {
 
     private static final long MAX_CLEANED_JOB_BYTES = 32 << 20;
     private static final int MAX_EARLIER_POSITION_COUNT = 256;
+    private static final String WEBHOOK_KEY = "webhook";
 
     /** A running job adds about three records per second, so a generation lasts a few nights. */
     static final int RECORDS_PER_JAR_GENERATION = 1 << 17;
@@ -100,6 +101,7 @@ public final class MetadataState {
                             || record.hasStatistics()
                             || record.hasFleetChanged()
                             || record.hasFleetState()
+                            || proposal.hasNotifiedSequence()
                             || proposal.getIdleJarGenerationCount() > idleJarGenerationCount;
         } else if (record.hasJobSubmitted()) {
             JobSubmitted submission = record.getJobSubmitted();
@@ -140,6 +142,9 @@ public final class MetadataState {
                 CacheDeleted deletion = added.getCacheDeleted();
                 generationsByCacheName.put(deletion.getCacheName(), deletion.getGeneration());
                 key = "cache:" + deletion.getCacheName();
+            }
+            if (added.hasNotifiedSequence()) {
+                key = WEBHOOK_KEY;
             }
             Long supersededSequence = clusterSequencesByKey.put(key, added.getSequence());
             if (supersededSequence != null) {
@@ -332,6 +337,13 @@ public final class MetadataState {
         return committed.getRecord().hasJobEnded()
                 ? recordsBySequence.getOrDefault(committed.getSequence(), committed)
                 : committed;
+    }
+
+    /** Returns empty if no leader has had a webhook. */
+    public synchronized Optional<Long> findNotifiedSequence() {
+        return Optional.ofNullable(clusterSequencesByKey.get(WEBHOOK_KEY))
+                .map(recordsBySequence::get)
+                .map(StateRecord::getNotifiedSequence);
     }
 
     /** Returns how often the cache has been deleted. */

@@ -16,10 +16,13 @@ import io.spotline.protocol.message.WorkerStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
@@ -42,7 +45,9 @@ final class PrometheusMetrics {
         if (leader.isPresent()) {
             metrics.addClusterGauges(leader.get().getClusterStatus());
             try {
-                metrics.addJobGauges(leader.get().listJobs().getJobsList());
+                List<JobReport> jobs = leader.get().listJobs().getJobsList();
+                metrics.addJobGauges(jobs);
+                metrics.addLastJobGauges(jobs);
             } catch (RequestRefusedException _) {
                 // A new leader that cannot reach the store has only the cluster's gauges.
             }
@@ -91,6 +96,11 @@ final class PrometheusMetrics {
                 sumByLabel(jobs, "state", JobReport::getState, _ -> 1));
         List<JobReport> unfinished =
                 jobs.stream().filter(job -> !JobStates.isTerminal(job.getState())).toList();
+        addJobGauge(
+                "stalled",
+                "1 if the job is stalled.",
+                unfinished,
+                job -> job.getState().equals(JobStates.STALLED) ? 1 : 0);
         addJobGauge(
                 "wall_seconds",
                 "Time since the submission.",
@@ -144,6 +154,58 @@ final class PrometheusMetrics {
                 job -> job.getForecast().getBillWarning().isEmpty() ? 0 : 1);
     }
 
+    /** These describe the last ended job of each name, and so outlive it. */
+    private void addLastJobGauges(List<JobReport> jobs) {
+        List<JobReport> ended = findLastJobs(jobs, JobStates::isTerminal);
+        List<JobReport> completed = findLastJobs(jobs, JobStates.COMPLETED::equals);
+        addNameGauge(
+                "job_failed",
+                "1 if the last ended job of this name failed.",
+                ended,
+                job -> job.getState().equals(JobStates.FAILED) ? 1 : 0);
+        addNameGauge(
+                "job_end_timestamp_seconds",
+                "The end of the last ended job.",
+                ended,
+                PrometheusMetrics::getEndEpochSeconds);
+        addNameGauge(
+                "success_timestamp_seconds",
+                "The end of the last completed job.",
+                completed,
+                PrometheusMetrics::getEndEpochSeconds);
+        addNameGauge(
+                "success_wall_seconds", "Its wall time.", completed, JobReport::getWallSeconds);
+        addNameGauge(
+                "success_compute_seconds",
+                "Its slot time.",
+                completed,
+                JobReport::getComputeSeconds);
+        addNameGauge(
+                "success_price_weighted_worker_seconds",
+                "Its bill, in worker time at the on-demand price.",
+                completed,
+                JobReport::getPriceWeightedWorkerSeconds);
+    }
+
+    private static List<JobReport> findLastJobs(
+            List<JobReport> jobs, Predicate<String> acceptsState) {
+        Map<String, JobReport> jobsByName = new HashMap<>();
+        jobs.stream()
+                .filter(job -> acceptsState.test(job.getState()))
+                .sorted(Comparator.comparingDouble(PrometheusMetrics::getEndEpochSeconds))
+                .forEach(job -> jobsByName.put(job.getName(), job));
+        return List.copyOf(jobsByName.values());
+    }
+
+    private static double getEndEpochSeconds(JobReport job) {
+        return job.getSubmittedEpochSeconds() + job.getWallSeconds();
+    }
+
+    private void addNameGauge(
+            String name, String help, List<JobReport> jobs, ToDoubleFunction<JobReport> value) {
+        addGauge("last_" + name, help, sumByLabel(jobs, "name", JobReport::getName, value));
+    }
+
     private void addPoolGauge(
             String name,
             String help,
@@ -154,7 +216,19 @@ final class PrometheusMetrics {
 
     private void addJobGauge(
             String name, String help, List<JobReport> jobs, ToDoubleFunction<JobReport> value) {
-        addGauge("job_" + name, help, sumByLabel(jobs, "job_id", JobReport::getJobId, value));
+        addGauge(
+                "job_" + name,
+                help,
+                jobs.stream()
+                        .collect(
+                                Collectors.toMap(
+                                        job ->
+                                                Labels.of(
+                                                        "job_id",
+                                                        job.getJobId(),
+                                                        "name",
+                                                        job.getName()),
+                                        value::applyAsDouble)));
     }
 
     private static <T> Map<Labels, Double> sumByLabel(

@@ -10,6 +10,7 @@ import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.storage.object.ObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -28,6 +29,7 @@ public record LeaderContext(
         int minWorkerCount,
         Duration workerTimeout,
         AutoscalingConfig autoscaling,
+        Optional<WebhookConfig> webhook,
         List<Duration> cleanupDelays,
         Duration collectionInterval,
         ClusterClock clusterClock,

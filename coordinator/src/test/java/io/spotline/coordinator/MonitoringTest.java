@@ -1,0 +1,184 @@
+package io.spotline.coordinator;
+
+import static io.spotline.coordinator.ScriptedWorker.connectToLeader;
+import static io.spotline.coordinator.ScriptedWorker.createRegistration;
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.util.JsonFormat;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.spotline.coordinator.tenure.WebhookConfig;
+import io.spotline.protocol.message.JobReport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** The webhook, and the metrics by job name. Without a worker, each job is stalled. */
+class MonitoringTest extends SingleMemberFixture {
+    private static final Duration LONG_STALL_TIME = Duration.ofHours(1);
+
+    private final class Receiver implements AutoCloseable {
+        final List<JobReport> acceptedJobs = new CopyOnWriteArrayList<>();
+        final List<JobReport> refusedJobs = new CopyOnWriteArrayList<>();
+        volatile int status = 204;
+
+        private final HttpServer server;
+
+        /** Restarts the coordinator with this receiver as its webhook. */
+        Receiver(Duration stallTime) throws Exception {
+            server =
+                    HttpServer.create(
+                            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+            server.createContext("/events", this::handleRequest);
+            server.start();
+            String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/events";
+            group.webhook = Optional.of(new WebhookConfig(url, stallTime));
+            restartCoordinator();
+        }
+
+        private void handleRequest(HttpExchange exchange) throws IOException {
+            try (exchange) {
+                int replyStatus = status;
+                JobReport.Builder job = JobReport.newBuilder();
+                JsonFormat.parser()
+                        .merge(new String(exchange.getRequestBody().readAllBytes(), UTF_8), job);
+                (replyStatus == 204 ? acceptedJobs : refusedJobs).add(job.build());
+                exchange.sendResponseHeaders(replyStatus, -1);
+            }
+        }
+
+        List<String> awaitJobIds(int count) throws Exception {
+            waitUntil(count + " events are accepted", () -> acceptedJobs.size() >= count);
+            return acceptedJobs.stream().map(JobReport::getJobId).toList();
+        }
+
+        @Override
+        public void close() {
+            server.stop(0);
+        }
+    }
+
+    private void restartCoordinator() throws Exception {
+        group.stopMember(0);
+        group.startAllMembers();
+    }
+
+    private String runCancelledJob(String outputPath) throws Exception {
+        String jobId = group.submitJob(outputPath);
+        assertThat(group.cancelJob(jobId).statusCode()).isEqualTo(200);
+        return jobId;
+    }
+
+    @Test
+    void nextLeaderPostsOnlyTheUndeliveredEndsInOrder() throws Exception {
+        runCancelledJob("before-the-webhook");
+        try (Receiver receiver = new Receiver(LONG_STALL_TIME)) {
+            String first = runCancelledJob("a");
+            receiver.awaitJobIds(1);
+            receiver.status = 503;
+            String second = runCancelledJob("b");
+            String third = runCancelledJob("c");
+            waitUntil("a request is repeated", () -> receiver.refusedJobs.size() >= 2);
+
+            group.stopMember(0);
+            receiver.status = 204;
+            group.startAllMembers();
+
+            assertThat(receiver.awaitJobIds(3)).containsExactly(first, second, third);
+            assertThat(receiver.acceptedJobs).allMatch(job -> job.getState().equals("cancelled"));
+        }
+    }
+
+    @Test
+    void skipsEndWhoseBodyIsRefused() throws Exception {
+        try (Receiver receiver = new Receiver(LONG_STALL_TIME)) {
+            receiver.status = 400;
+            runCancelledJob("a");
+            waitUntil("the end is refused", () -> !receiver.refusedJobs.isEmpty());
+            receiver.status = 204;
+            String second = runCancelledJob("b");
+
+            assertThat(receiver.awaitJobIds(1)).containsExactly(second);
+        }
+    }
+
+    @Test
+    void postsEachStallOnceAndNoEndThatARecoveryWouldRevoke() throws Exception {
+        try (Receiver receiver = new Receiver(Duration.ofSeconds(1))) {
+            String first = group.submitJob("a");
+            receiver.awaitJobIds(1);
+            String second = group.submitJob("b");
+            assertThat(receiver.awaitJobIds(2)).containsExactly(first, second);
+
+            group.store.refusesConditionalWrites = true;
+            assertError(group.cancelJob(first), "store_unreachable", "decision log");
+            assertThat(receiver.acceptedJobs)
+                    .hasSize(2)
+                    .allMatch(
+                            job ->
+                                    job.getState().equals("stalled")
+                                            && !job.getStallReason().isEmpty());
+            group.store.refusesConditionalWrites = false;
+
+            assertThat(receiver.awaitJobIds(3)).containsExactly(first, second, first);
+            assertThat(receiver.acceptedJobs.getLast().getState()).isEqualTo("cancelled");
+        }
+    }
+
+    @Test
+    void refusesInvalidUrlWithoutShowingIt() {
+        assertThatThrownBy(() -> new WebhookConfig("host/secret", LONG_STALL_TIME))
+                .hasMessageContaining("https://HOST/PATH")
+                .hasMessageNotContaining("secret");
+    }
+
+    @Test
+    void metricsOfNameOutliveItsJobsAndServeTheAlertRules() throws Exception {
+        String name = "night \"1\"";
+        String label = "name=\"night \\\"1\\\"\"}";
+        String completedId = group.submitJob(group.createRequest("a").setName(name));
+        JobReport completed;
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            completed = group.waitForJobEnd(completedId);
+        }
+        group.cancelJob(group.submitJob(group.createRequest("b").setName(name)));
+        restartCoordinator();
+        String stalledId = group.submitJob(group.createRequest("c").setName(name));
+
+        String stalledLine =
+                "spotline_job_stalled{job_id=\"%s\",%s 1.0".formatted(stalledId, label);
+        waitUntil(
+                "the job stalls",
+                () -> group.callLeader("GET", "/metrics").body().contains(stalledLine));
+        assertThat(group.callLeader("GET", "/metrics").body())
+                .contains(
+                        "spotline_last_job_failed{" + label + " 0.0",
+                        "spotline_last_success_wall_seconds{"
+                                + label
+                                + " "
+                                + completed.getWallSeconds())
+                .contains(
+                        Pattern.compile("spotline_\\w+")
+                                .matcher(
+                                        Files.readString(
+                                                Path.of("../deploy/prometheus/alerts.yml")))
+                                .results()
+                                .map(MatchResult::group)
+                                // Only a job with a forecast has this one.
+                                .filter(metric -> !metric.equals("spotline_job_deadline_at_risk"))
+                                .toList());
+    }
+}
