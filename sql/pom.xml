@@ -134,5 +134,10 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>io.spotline</groupId>
+      <artifactId>spotline-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

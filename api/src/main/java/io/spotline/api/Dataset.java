@@ -66,6 +66,13 @@ public interface Dataset<T> {
     <R> Dataset<R> pipe(
             Command command, Function<? super T, String> formatRecord, InputFormat<R> format);
 
+    /**
+     * Passes the records through a Python function, as Arrow batches with one column per component.
+     * Batch boundaries depend only on the data, and no batch sees what another has changed in the
+     * interpreter.
+     */
+    <R> Dataset<R> mapBatches(Class<R> resultType, PythonFunction function);
+
     /** Keeps each record with probability {@code fraction}; equal seeds keep the same records. */
     Dataset<T> sample(double fraction, long seed);
 

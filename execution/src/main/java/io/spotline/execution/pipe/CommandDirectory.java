@@ -8,15 +8,21 @@ import io.spotline.execution.external.Dependencies;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.execution.task.SideOutputCollector;
+import io.spotline.execution.task.TaskAbortException;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.execution.trace.CommandObserver;
 import io.spotline.format.source.SourceReader;
 import io.spotline.storage.object.StorageUris;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.FileVisitResult;
+import java.nio.file.FileVisitor;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,9 +32,10 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The working directory, the standard streams and the process of one batch or key. */
+/** The working directory, the standard streams and the process of one batch, key or interpreter. */
 final class CommandDirectory implements Closeable {
-    private final OperatorContext context;
+    private static final String TEMPORARY_NAME = "tmp";
+
     private final Command command;
 
     private final Path root;
@@ -36,16 +43,24 @@ final class CommandDirectory implements Closeable {
     private final SideFiles sideFiles;
     private final @Nullable PackedEnvironment packedEnvironment;
     private final @Nullable CommandObserver observer;
+    private volatile @Nullable OperatorContext context;
+    private @Nullable ErrorFile errorFile;
     private @Nullable CommandProcess process;
     private @Nullable ChecksummedFile standardOutput;
 
     CommandDirectory(OperatorContext context, Command command) throws IOException {
+        this(
+                context,
+                command,
+                Files.createTempDirectory(
+                        context.task().getEnvironment().getScratchDirectory(), "pipe"));
+    }
+
+    /** {@code root} is empty, and belongs to this instance. */
+    CommandDirectory(OperatorContext context, Command command, Path root) throws IOException {
         this.context = context;
         this.command = command;
-
-        root =
-                Files.createTempDirectory(
-                        context.task().getEnvironment().getScratchDirectory(), "pipe");
+        this.root = root;
         workingDirectory = Files.createDirectory(root.resolve("work"));
         sideFiles = SideFiles.getFiles(context, command);
         sideFiles.linkFiles(workingDirectory);
@@ -62,6 +77,47 @@ final class CommandDirectory implements Closeable {
                         : null;
     }
 
+    /** Gives the process's log, activity and cancellation to the task of {@code newContext}. */
+    void attachTask(OperatorContext newContext) {
+        context = newContext;
+        getEnvironment().adoptJobDirectory(root);
+        if (errorFile != null) {
+            errorFile.setLog(openLog());
+        }
+    }
+
+    /** The process keeps running. */
+    void detachTask() {
+        if (errorFile != null) {
+            errorFile.copyNewBytes();
+        }
+        context = null;
+    }
+
+    OperatorContext getContext() {
+        return Objects.requireNonNull(context);
+    }
+
+    private TaskEnvironment getEnvironment() {
+        return getContext().task().getEnvironment();
+    }
+
+    private boolean isCancelled() {
+        OperatorContext current = context;
+        return current != null && current.task().getEnvironment().isCancelled();
+    }
+
+    private void recordActivity() {
+        OperatorContext current = context;
+        if (current != null) {
+            current.task().recordActivity();
+        }
+    }
+
+    private OutputStream openLog() {
+        return getEnvironment().openLog(StorageUris.getFileName(command.arguments().getFirst()));
+    }
+
     Path getWorkingDirectory() {
         return workingDirectory;
     }
@@ -74,6 +130,8 @@ final class CommandDirectory implements Closeable {
     /** Starts a process, whose standard output replaces that of an earlier one. */
     CommandProcess startProcess(List<String> extraArguments) throws IOException {
         try {
+            standardOutput = new ChecksummedFile(Files.write(root.resolve("stdout"), new byte[0]));
+            getContext().task().startSignalSentinel();
             return createProcess(extraArguments);
         } catch (IOException | RuntimeException exception) {
             close();
@@ -81,14 +139,13 @@ final class CommandDirectory implements Closeable {
         }
     }
 
-    private CommandProcess createProcess(List<String> extraArguments) throws IOException {
-        TaskEnvironment environment = context.task().getEnvironment();
+    /** Starts a process whose standard output the caller reads, if there was no earlier one. */
+    CommandProcess createProcess(List<String> extraArguments) throws IOException {
         List<String> arguments = new ArrayList<>(command.arguments());
         arguments.addAll(extraArguments);
-        standardOutput = new ChecksummedFile(Files.write(root.resolve("stdout"), new byte[0]));
         Map<String, String> variables = new HashMap<>(System.getenv());
         CommandLocale.applyToEnvironment(variables);
-        context.task().startSignalSentinel();
+        errorFile = new ErrorFile(root.resolve("stderr"), openLog());
         process =
                 new CommandProcess(
                         createLauncherArguments(),
@@ -97,13 +154,11 @@ final class CommandDirectory implements Closeable {
                         observer,
                         workingDirectory,
                         standardOutput,
-                        new ErrorFile(
-                                root.resolve("stderr"),
-                                environment.openLog(StorageUris.getFileName(arguments.getFirst()))),
+                        errorFile,
                         new CommandTimer(command.timeout()),
                         CommandProcess.IDLE_OUTPUT_TIMEOUT,
-                        environment::isCancelled,
-                        environment::recordActivity);
+                        this::isCancelled,
+                        this::recordActivity);
         return process;
     }
 
@@ -112,7 +167,7 @@ final class CommandDirectory implements Closeable {
                 ? List.of()
                 : packedEnvironment.createLauncherArguments(
                         workingDirectory.toRealPath(),
-                        Files.createDirectories(root.resolve("tmp")).toRealPath());
+                        Files.createDirectories(root.resolve(TEMPORARY_NAME)).toRealPath());
     }
 
     /** Ends the input of the process, and returns only if it succeeds on intact side files. */
@@ -131,9 +186,10 @@ final class CommandDirectory implements Closeable {
         }
     }
 
-    private void recordDependencies() {
-        SideOutputCollector sideOutput = context.task().getSideOutput();
-        if (sideOutput == null || !context.task().getEnvironment().isJobResumable()) {
+    /** Gives the task the dependencies of all processes so far. */
+    void recordDependencies() {
+        SideOutputCollector sideOutput = getContext().task().getSideOutput();
+        if (sideOutput == null || !getEnvironment().isJobResumable()) {
             return;
         }
         Dependencies dependencies = new Dependencies();
@@ -150,6 +206,50 @@ final class CommandDirectory implements Closeable {
         sideFiles.verifyFiles();
     }
 
+    /** Returns a value that changes if the process creates, modifies or deletes an own file. */
+    Map<Path, Object> listFileVersions() throws IOException {
+        Map<Path, Object> versions = new HashMap<>();
+        FileVisitor<Path> visitor =
+                new SimpleFileVisitor<>() {
+                    @Override
+                    public FileVisitResult preVisitDirectory(
+                            Path path, BasicFileAttributes unused) {
+                        // Its time changes also with a file that is deleted again.
+                        versions.put(path, "directory");
+                        return FileVisitResult.CONTINUE;
+                    }
+
+                    @Override
+                    public FileVisitResult visitFile(Path path, BasicFileAttributes file) {
+                        versions.put(
+                                path,
+                                List.of(file.fileKey(), file.size(), file.lastModifiedTime()));
+                        return FileVisitResult.CONTINUE;
+                    }
+                };
+        Files.walkFileTree(workingDirectory, visitor);
+        if (packedEnvironment != null) {
+            Files.walkFileTree(root.resolve(TEMPORARY_NAME), visitor);
+        }
+        return versions;
+    }
+
+    /** A command that fails on damaged side files in its {@code directory} is not at fault. */
+    static TaskAbortException recordFailure(
+            OperatorContext context, @Nullable CommandDirectory directory, Throwable cause) {
+        context.task().checkCancellation();
+        if (cause instanceof CommandFailedException && directory != null) {
+            try {
+                directory.verifySideFiles();
+            } catch (IOException damage) {
+                return context.task().recordIoFailure(damage);
+            }
+        }
+        return cause instanceof IOException exception
+                ? context.task().recordIoFailure(exception)
+                : context.recordFailure(null, cause);
+    }
+
     ChecksummedFile getStandardOutput() {
         if (standardOutput == null) {
             throw new IllegalStateException(
@@ -164,7 +264,7 @@ final class CommandDirectory implements Closeable {
                 file::openStream,
                 file.getLength(),
                 describeOutput(),
-                context.task().getEnvironment()::openSource,
+                getEnvironment()::openSource,
                 format,
                 output);
     }
@@ -178,10 +278,9 @@ final class CommandDirectory implements Closeable {
     public void close() {
         if (process != null) {
             process.close();
-            context.task()
-                    .getEnvironment()
+            getEnvironment()
                     .recordCommandUsage(
-                            process.describeUsage().setOperatorName(context.name()).build());
+                            process.describeUsage().setOperatorName(getContext().name()).build());
             process = null;
         }
     }

@@ -12,6 +12,7 @@ import io.spotline.execution.trace.CommandObserver;
 import io.spotline.protocol.message.CommandUsage;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * a checksum before it reaches the disk. A {@link CommandFailedException} is the command's own
  * failure; an {@link IOException} is a cancellation or a fault of the machine.
  *
+ * <p>Without an {@code outputFile}, the process is a server, and the task reads its responses.
+ *
  * <p>Another thread appends the command's stderr to {@code errorFile}. If that file were the stderr
  * itself, a redirection to {@code /dev/stderr} would truncate it.
  */
@@ -55,10 +59,11 @@ final class CommandProcess implements Closeable {
     private static final int MAX_IDLE_PERIOD_COUNT = 3;
     private static final Duration WAIT_LOG_DELAY = Duration.ofSeconds(5);
     private static final int INPUT_BUFFER_BYTES = 64 << 10;
+    private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
     // Redacted, because messages truncate it.
     private final String argumentText;
-    private final ChecksummedFile outputFile;
+    private final @Nullable ChecksummedFile outputFile;
     private final ErrorFile errorFile;
     private final CommandTimer timer;
     private final Path workingDirectory;
@@ -70,7 +75,7 @@ final class CommandProcess implements Closeable {
     private final MemoryMonitor memory = new MemoryMonitor();
     private final ChildProcess process;
     private final OutputStream input;
-    private final PipeCopier outputCopier;
+    private final @Nullable PipeCopier outputCopier;
     private final PipeCopier errorCopier;
     private final CountDownLatch inputEnd = new CountDownLatch(1);
     private final FutureTask<@Nullable Void> outcome;
@@ -84,7 +89,7 @@ final class CommandProcess implements Closeable {
             Map<String, String> environment,
             @Nullable CommandObserver observer,
             Path workingDirectory,
-            ChecksummedFile outputFile,
+            @Nullable ChecksummedFile outputFile,
             ErrorFile errorFile,
             CommandTimer timer,
             Duration idleOutputTimeout,
@@ -116,7 +121,10 @@ final class CommandProcess implements Closeable {
                         new TimedInput(Channels.newOutputStream(process.getInput())),
                         INPUT_BUFFER_BYTES);
         this.outputCopier =
-                new PipeCopier("output", process.getOutput(), outputFile::openAppendingStream);
+                outputFile == null
+                        ? null
+                        : new PipeCopier(
+                                "output", process.getOutput(), outputFile::openAppendingStream);
         this.errorCopier =
                 new PipeCopier(
                         "stderr",
@@ -132,10 +140,17 @@ final class CommandProcess implements Closeable {
                                 killProcesses();
                             }
                         });
-        Thread supervisor = Thread.ofPlatform().daemon().name("pipe-supervisor").unstarted(outcome);
-        // Its polling must not count as CPU time of the job, whose threads have the job's loader.
-        supervisor.setContextClassLoader(CommandProcess.class.getClassLoader());
-        supervisor.start();
+        createThread("pipe-supervisor", outcome).start();
+    }
+
+    /**
+     * Returns a thread that lacks the job's loader, so that it neither counts as the job's CPU time
+     * nor keeps the job loaded.
+     */
+    static Thread createThread(String name, Runnable action) {
+        Thread thread = Thread.ofPlatform().daemon().name(name).unstarted(action);
+        thread.setContextClassLoader(CommandProcess.class.getClassLoader());
+        return thread;
     }
 
     /**
@@ -161,13 +176,45 @@ final class CommandProcess implements Closeable {
     void writeStream(InputStream source) throws IOException {
         byte[] buffer = new byte[INPUT_BUFFER_BYTES];
         for (int byteCount; (byteCount = source.read(buffer)) >= 0; ) {
-            try {
-                input.write(buffer, 0, byteCount);
-            } catch (IOException brokenPipe) {
-                waitForSuccess();
-                throw brokenPipe;
-            }
+            writeBytes(buffer, byteCount);
         }
+    }
+
+    /** Writes the start of {@code bytes}, blocking while the command is busy. */
+    void writeBytes(byte[] bytes, int length) throws IOException {
+        try {
+            // The channel copies each write to native memory, which its thread then keeps.
+            for (int offset = 0; offset < length; offset += MAX_TRANSFER_BYTES) {
+                input.write(bytes, offset, Math.min(length - offset, MAX_TRANSFER_BYTES));
+            }
+        } catch (IOException brokenPipe) {
+            waitForSuccess();
+            throw brokenPipe;
+        }
+    }
+
+    /** Sends the buffered input to a server, and fills the start of {@code target}. */
+    void readResponse(byte[] target, int length) throws IOException {
+        try {
+            input.flush();
+            timer.setTaskWaiting(true);
+            for (int offset = 0, byteCount; offset < length; offset += byteCount) {
+                int maxCount = Math.min(length - offset, MAX_TRANSFER_BYTES);
+                byteCount = process.getOutput().read(ByteBuffer.wrap(target, offset, maxCount));
+                if (byteCount < 0) {
+                    throw new EOFException("command " + argumentText + " has closed its output");
+                }
+            }
+            timer.setTaskWaiting(false);
+        } catch (IOException brokenPipe) {
+            waitForSuccess();
+            throw brokenPipe;
+        }
+    }
+
+    /** Gives a server's next request the whole timeout. */
+    void restartTimer() {
+        timer.resetTime();
     }
 
     /** Ends the input, and returns only if the command succeeds undisturbed. */
@@ -200,7 +247,9 @@ final class CommandProcess implements Closeable {
     @Override
     public void close() {
         killProcesses();
-        outputCopier.stopCopy();
+        if (outputCopier != null) {
+            outputCopier.stopCopy();
+        }
         waitForEndOfErrors();
         errorFile.finishCopy();
     }
@@ -236,7 +285,10 @@ final class CommandProcess implements Closeable {
             memory.recordExit(exit);
         }
         String failure = describeExitStatus(exit);
-        if (failure == null && !waitForEndOfOutput()) {
+        if (failure == null && outputCopier == null) {
+            failure = "exited before its response";
+        }
+        if (failure == null && outputCopier != null && !waitForEndOfOutput(outputCopier)) {
             failure =
                     "exited, but a background process kept its stdout open for %d s without output; redirect that process's stdout, or wait for it"
                             .formatted(idleOutputTimeout.toSeconds());
@@ -253,7 +305,9 @@ final class CommandProcess implements Closeable {
             failure = waitForEndOfSession();
         }
         checkCancellation();
-        outputCopier.checkFailure(argumentText);
+        if (outputCopier != null) {
+            outputCopier.checkFailure(argumentText);
+        }
         if (failure != null) {
             waitForEndOfErrors();
         }
@@ -282,9 +336,9 @@ final class CommandProcess implements Closeable {
     }
 
     /** Returns false if the output neither ends nor grows for {@code idleOutputTimeout}. */
-    private boolean waitForEndOfOutput() throws IOException, InterruptedException {
+    private boolean waitForEndOfOutput(PipeCopier copier) throws IOException, InterruptedException {
         long lastOutputNanos = System.nanoTime();
-        while (!outputCopier.waitForEnd(POLL_INTERVAL)) {
+        while (!copier.waitForEnd(POLL_INTERVAL)) {
             checkCancellation();
             checkTimeout();
             if (pollOutput()) {
@@ -365,7 +419,7 @@ final class CommandProcess implements Closeable {
     private boolean pollOutput() {
         errorFile.copyNewBytes();
         long previousBytes = polledOutputBytes;
-        polledOutputBytes = outputFile.getLength();
+        polledOutputBytes = outputFile == null ? 0 : outputFile.getLength();
         if (polledOutputBytes > previousBytes) {
             outputListener.run();
         }
@@ -422,6 +476,7 @@ final class CommandProcess implements Closeable {
         isKilled = true;
         boolean isIncomplete =
                 process.findExit().isEmpty()
+                        || outputCopier == null
                         || !outputCopier.hasEnded()
                         || (awaitsSession && !session.listProcesses().isEmpty());
         process.killProcesses();
@@ -432,6 +487,10 @@ final class CommandProcess implements Closeable {
             session.releaseSession();
         }
         process.closeInput();
+        if (outputCopier == null) {
+            // A process that has left the session can keep the pipe open.
+            process.closeOutput();
+        }
     }
 
     /** Tells the timer when the task is blocked because the command does not read. */

@@ -29,8 +29,12 @@ final class CommandTimer {
         isTaskWaiting = isWaiting;
     }
 
+    synchronized void resetTime() {
+        waitTime = Duration.ZERO;
+    }
+
     /** Returns whether the time since the previous sample counts toward a timeout. */
-    boolean addSample() {
+    synchronized boolean addSample() {
         long nowNanos = System.nanoTime();
         long intervalNanos = Math.min(nowNanos - sampleNanos, MAX_SAMPLE_INTERVAL.toNanos());
         sampleNanos = nowNanos;
@@ -41,7 +45,7 @@ final class CommandTimer {
         return true;
     }
 
-    boolean hasExpired() {
+    synchronized boolean hasExpired() {
         return waitTime.compareTo(timeout) > 0;
     }
 }

@@ -17,7 +17,7 @@ final class ErrorFile {
 
     private final Path path;
     private final OutputStream log;
-    private final OutputStream unredactedLog;
+    private OutputStream unredactedLog;
     private long copiedBytes;
     private byte[] tail = new byte[0];
 
@@ -26,12 +26,17 @@ final class ErrorFile {
         this.unredactedLog = log;
         this.log =
                 Secrets.redactStream(
-                        new FilterOutputStream(log) {
+                        new FilterOutputStream(OutputStream.nullOutputStream()) {
                             @Override
                             public void write(byte[] bytes, int offset, int length)
                                     throws IOException {
                                 appendToTail(bytes, offset, length);
-                                out.write(bytes, offset, length);
+                                unredactedLog.write(bytes, offset, length);
+                            }
+
+                            @Override
+                            public void close() throws IOException {
+                                unredactedLog.close();
                             }
                         },
                         this);
@@ -39,6 +44,12 @@ final class ErrorFile {
 
     Path getPath() {
         return path;
+    }
+
+    /** For a process that serves another task from now on. */
+    synchronized void setLog(OutputStream newLog) {
+        unredactedLog = newLog;
+        tail = new byte[0];
     }
 
     /** Copies what the command has written since the previous call. */

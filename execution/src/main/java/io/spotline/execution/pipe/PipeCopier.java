@@ -18,13 +18,7 @@ final class PipeCopier {
 
     PipeCopier(String streamName, ReadableByteChannel pipe, Callable<OutputStream> openFile) {
         this.streamName = streamName;
-        thread =
-                Thread.ofPlatform()
-                        .daemon()
-                        .name("pipe-" + streamName)
-                        .unstarted(() -> copyPipe(pipe, openFile));
-        // A daemon can keep the pipe open beyond the job, whose threads have the job's loader.
-        thread.setContextClassLoader(PipeCopier.class.getClassLoader());
+        thread = CommandProcess.createThread("pipe-" + streamName, () -> copyPipe(pipe, openFile));
         thread.start();
     }
 

@@ -5,7 +5,6 @@ import io.spotline.api.InputFormat;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.operator.SerialEmitter;
-import io.spotline.execution.task.PositionGate;
 import io.spotline.execution.task.TaskAbortException;
 import io.spotline.format.codec.Utf8;
 import java.io.IOException;
@@ -24,12 +23,9 @@ public final class PipeOperator<T, R> extends Operator<T> {
     private final Function<? super T, String> formatRecord;
     private final InputFormat<R> outputFormat;
     private final SerialEmitter<R> output;
+    private final BatchGate gate;
     private @Nullable Batch batch;
     private long batchBytes;
-    private long batchCount;
-
-    /** Whether the current batch is in the attempt's range. */
-    private boolean isBatchAdmitted;
 
     public PipeOperator(
             OperatorContext context,
@@ -43,20 +39,15 @@ public final class PipeOperator<T, R> extends Operator<T> {
         this.formatRecord = formatRecord;
         this.outputFormat = outputFormat;
         this.output = SerialEmitter.createEmitter(context, output);
+        gate = new BatchGate(context);
         context.task().registerResource(this::killCommand);
     }
 
     @Override
     public void emit(T record) {
-        PositionGate gate = context.gate();
-        if (batchBytes == 0) {
-            context.task().checkCancellation();
-            isBatchAdmitted = gate == null || gate.admitOrdinal(batchCount++);
-        }
-        if (gate != null && gate.isPassed()) {
+        if (!gate.acceptRecord()) {
             return;
         }
-        context.task().recordActivity();
         byte[] line;
         try {
             String text =
@@ -70,11 +61,9 @@ public final class PipeOperator<T, R> extends Operator<T> {
         } catch (Throwable cause) {
             throw context.recordFailure(record, cause);
         }
-        if (gate != null) {
-            gate.getInputDigester().addLine(line);
-        }
+        gate.digestInput(line);
         try {
-            if (isBatchAdmitted) {
+            if (gate.isBatchAdmitted()) {
                 if (batch == null) {
                     batch = startBatch();
                 }
@@ -83,6 +72,7 @@ public final class PipeOperator<T, R> extends Operator<T> {
             batchBytes += line.length + 1;
             if (batchBytes >= command.batchBytes()) {
                 batchBytes = 0;
+                gate.endBatch();
                 if (batch != null) {
                     finishBatch(batch);
                 }
@@ -94,9 +84,7 @@ public final class PipeOperator<T, R> extends Operator<T> {
 
     @Override
     public void finishInput() {
-        if (context.gate() != null) {
-            context.task().setPositionCount(batchCount);
-        }
+        gate.finishInput();
         try {
             if (batch != null) {
                 finishBatch(batch);
@@ -130,16 +118,7 @@ public final class PipeOperator<T, R> extends Operator<T> {
     }
 
     private TaskAbortException recordFailure(Throwable cause) {
-        context.task().checkCancellation();
-        if (cause instanceof CommandFailedException && batch != null) {
-            try {
-                batch.directory().verifySideFiles();
-            } catch (IOException damage) {
-                return context.task().recordIoFailure(damage);
-            }
-        }
-        return cause instanceof IOException exception
-                ? context.task().recordIoFailure(exception)
-                : context.recordFailure(null, cause);
+        return CommandDirectory.recordFailure(
+                context, batch == null ? null : batch.directory(), cause);
     }
 }

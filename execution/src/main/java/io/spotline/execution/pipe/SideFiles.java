@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The side files of one command: a copy of each of its sets. */
 public final class SideFiles {
@@ -129,6 +130,17 @@ public final class SideFiles {
 
     Optional<PackedEnvironment> findEnvironment() {
         return copies.stream().flatMap(copy -> copy.findEnvironment().stream()).findFirst();
+    }
+
+    /** A copy equals only itself. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof SideFiles files && copies.equals(files.copies);
+    }
+
+    @Override
+    public int hashCode() {
+        return copies.hashCode();
     }
 
     /** Throws if a file is damaged; the next task then gets a new copy. */

@@ -9,6 +9,7 @@ import io.spotline.api.KeyedDataset;
 import io.spotline.api.LookupFunction;
 import io.spotline.api.OutputOptions;
 import io.spotline.api.PartitionProcessor;
+import io.spotline.api.PythonFunction;
 import io.spotline.api.TsvOptions;
 import io.spotline.execution.file.FileOutput;
 import io.spotline.execution.operator.Aggregation;
@@ -20,6 +21,7 @@ import io.spotline.execution.operator.OperatorFactory;
 import io.spotline.execution.operator.OutputFactory;
 import io.spotline.execution.operator.PartitionedLookup;
 import io.spotline.execution.operator.SinkOutput;
+import io.spotline.execution.pipe.BatchFunction;
 import io.spotline.execution.pipe.OutputLinesFormat;
 import io.spotline.execution.pipe.PipeOperator;
 import io.spotline.format.parquet.ParquetFormat;
@@ -168,6 +170,24 @@ final class GraphDataset<T> implements Dataset<T> {
                         .addFunctions(formatRecord, format);
         piped.node.command = command;
         return piped;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <R> Dataset<R> mapBatches(Class<R> resultType, PythonFunction python) {
+        BatchFunction<T, R> function =
+                new BatchFunction<>(python, (Class<T>) node.recordType, resultType);
+        OperatorFactory<T, R> factory = function::createOperator;
+        Command command = function.getCommand();
+        GraphDataset<R> results =
+                graph.addDataset(
+                        "mapBatches",
+                        new Operation.Narrow(factory, Operation.State.PER_BATCH),
+                        resultType,
+                        CommandNodes.addSideFiles(graph, node, command),
+                        CommandNodes.describeCommand(command) + function.describeFunction());
+        results.node.command = command;
+        return results;
     }
 
     @Override

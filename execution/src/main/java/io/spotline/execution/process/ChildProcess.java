@@ -174,6 +174,11 @@ public final class ChildProcess implements Closeable {
         closeStreams(List.of(input, unreadInput));
     }
 
+    /** A blocked reader gets an exception. */
+    public void closeOutput() {
+        closeStreams(List.of(output));
+    }
+
     /** Closes the pipes. A blocked reader or writer gets an exception. */
     @Override
     public void close() {

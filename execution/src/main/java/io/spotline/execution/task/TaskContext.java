@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,8 @@ public final class TaskContext {
     private long positionCount;
     private long inputRecordCount;
     private @Nullable SignalSentinel signalSentinel;
+    private volatile boolean canSignalShortenOutput;
+    private final List<Runnable> dependencyRecorders = new CopyOnWriteArrayList<>();
     private @Nullable SideOutputCollector sideOutput;
     private Supplier<Dependencies> digestFunctionReads = Dependencies::new;
     // Threads that a function starts can record a failure too.
@@ -162,7 +165,17 @@ public final class TaskContext {
                         : piece.toBuilder().setSideOutput(takeSideOutput(sideOutput)).build());
     }
 
+    /** {@code recorder} adds a running process's dependencies to the side output of each piece. */
+    public void addDependencyRecorder(Runnable recorder) {
+        dependencyRecorders.add(recorder);
+    }
+
+    public void removeDependencyRecorder(Runnable recorder) {
+        dependencyRecorders.remove(recorder);
+    }
+
     private SideOutput takeSideOutput(SideOutputCollector collector) {
+        dependencyRecorders.forEach(Runnable::run);
         if (environment.isJobResumable()) {
             collector.addDependencies(digestFunctionReads.get());
         }
@@ -287,7 +300,16 @@ public final class TaskContext {
     }
 
     /** Call before each command. The task then fails if a signal reaches all processes. */
-    public synchronized void startSignalSentinel() throws IOException {
+    public void startSignalSentinel() throws IOException {
+        watchSignals();
+        canSignalShortenOutput = true;
+    }
+
+    /**
+     * For a process that cannot succeed after a signal to all processes. Its failure then does not
+     * count, and a result need not wait for the signal.
+     */
+    public synchronized void watchSignals() throws IOException {
         if (signalSentinel == null) {
             signalSentinel = new SignalSentinel(environment.getScratchDirectory());
         }
@@ -314,7 +336,7 @@ public final class TaskContext {
      * Throws unless the records so far are valid. Every piece, run and final result passes here.
      */
     private void checkResult() {
-        if (signalSentinel != null) {
+        if (signalSentinel != null && (canSignalShortenOutput || firstFailure != null)) {
             try {
                 signalSentinel.checkNoSignal();
             } catch (IOException signal) {

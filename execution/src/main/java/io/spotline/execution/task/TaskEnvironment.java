@@ -11,6 +11,7 @@ import io.spotline.protocol.message.DependencyRecordId;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,17 @@ public interface TaskEnvironment extends SourceEnvironment {
 
     /** Returns a directory for spill files, which the worker deletes after the attempt. */
     Path getScratchDirectory() throws IOException;
+
+    /**
+     * Returns a new directory on the scratch directory's file system, for a process that serves
+     * several tasks of the job. The caller deletes it.
+     */
+    default Path createJobDirectory() throws IOException {
+        return Files.createTempDirectory(getScratchDirectory(), "job");
+    }
+
+    /** Attributes the files and processes of such a {@code directory} to this attempt. */
+    default void adoptJobDirectory(Path directory) {}
 
     /**
      * Counts {@code byteCount} bytes outside the scratch directory in the disk budget, and returns

@@ -212,7 +212,7 @@ class ParquetOutputTest {
                                                                 BigDecimal.class,
                                                                 _ -> new BigDecimal(value))
                                                         .writeParquet("rows")))
-                .hasMessageContaining("does not fit Parquet's DECIMAL(38, 18)");
+                .hasMessageContaining("does not fit the column type DECIMAL(38, 18)");
     }
 
     @Test

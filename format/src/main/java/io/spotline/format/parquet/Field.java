@@ -3,6 +3,7 @@ package io.spotline.format.parquet;
 import static java.lang.invoke.MethodType.methodType;
 
 import io.spotline.api.Decimal;
+import io.spotline.api.MalformedRecordException;
 import io.spotline.format.codec.DataType;
 import io.spotline.format.source.ColumnNames;
 import java.lang.invoke.MethodHandle;
@@ -10,20 +11,24 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node of a Parquet schema.
+ * One node of a Parquet or Arrow schema.
  *
  * @param path names the field in errors
  * @param copyComponents for a record, takes an array and the record, and stores each component
  *     there
  * @param children the components of a record, or the element of a list or an array
  */
-record Field(
+public record Field(
         String name,
         String path,
         DataType type,
@@ -36,7 +41,7 @@ record Field(
     private static final int DEFAULT_SCALE = 18;
 
     /** Any other type than a record is the only column, {@code value}, of its file. */
-    static Field createRoot(Class<?> type) {
+    public static Field createRoot(Class<?> type) {
         DataType dataType = DataType.analyzeType(type);
         Field field = createField("value", type.getSimpleName(), dataType, false, null);
         return dataType instanceof DataType.Composite
@@ -45,12 +50,12 @@ record Field(
     }
 
     /** For a field that has children. */
-    boolean isList() {
+    public boolean isList() {
         return !(type instanceof DataType.Composite);
     }
 
     /** Returns the class of a column's values; for a wrapper, the primitive. */
-    Class<?> getValueClass() {
+    public Class<?> getValueClass() {
         return switch (type) {
             case DataType.Primitive(Class<?> primitive) -> primitive;
             case DataType.Value(Class<?> valueClass) -> valueClass;
@@ -67,6 +72,48 @@ record Field(
         return children.isEmpty() && getValueClass() == BigDecimal.class
                 ? "(%d,%d)".formatted(precision, scale)
                 : children.stream().map(Field::describeDecimals).collect(Collectors.joining());
+    }
+
+    /** Returns the days since 1970. */
+    public int convertDate(LocalDate date) {
+        long day = date.toEpochDay();
+        if (day != (int) day) {
+            throw createException(date, "DATE; use a date within 5 million years of 1970");
+        }
+        return (int) day;
+    }
+
+    /** Returns the microseconds since 1970. */
+    public long convertInstant(Instant time) {
+        if (time.getNano() % 1000 != 0) {
+            throw createException(time, "TIMESTAMP; call truncatedTo(ChronoUnit.MICROS)");
+        }
+        try {
+            return Math.addExact(
+                    Math.multiplyExact(time.getEpochSecond(), 1_000_000), time.getNano() / 1000);
+        } catch (ArithmeticException _) {
+            throw createException(time, "TIMESTAMP; use a time within 290,000 years of 1970");
+        }
+    }
+
+    public BigInteger unscaleDecimal(BigDecimal value) {
+        if (value.signum() == 0) {
+            return BigInteger.ZERO;
+        }
+        // The checks precede setScale, which takes unbounded time for an extreme exponent.
+        if ((value.scale() > scale && value.stripTrailingZeros().scale() > scale)
+                || (long) value.precision() - value.scale() > precision - scale) {
+            throw createException(
+                    value,
+                    "DECIMAL(%d, %d); round the value, or annotate the component with @Decimal"
+                            .formatted(precision, scale));
+        }
+        return value.setScale(scale, RoundingMode.UNNECESSARY).unscaledValue();
+    }
+
+    private MalformedRecordException createException(Object value, String advice) {
+        return new MalformedRecordException(
+                "%s=%.80s does not fit the column type %s".formatted(path, value, advice));
     }
 
     private static Field createField(

@@ -1,6 +1,5 @@
 package io.spotline.format.parquet;
 
-import io.spotline.api.MalformedRecordException;
 import io.spotline.format.codec.DataType;
 import io.spotline.format.codec.Utf8;
 import java.lang.invoke.MethodHandle;
@@ -8,7 +7,6 @@ import java.lang.reflect.Array;
 import java.lang.reflect.UndeclaredThrowableException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -158,15 +156,15 @@ final class RecordShredder {
                             definitionLevel);
         } else if (type == LocalDate.class) {
             return (value, level) ->
-                    column.write(convertDate((LocalDate) value, field), level, definitionLevel);
+                    column.write(field.convertDate((LocalDate) value), level, definitionLevel);
         } else if (type == Instant.class) {
             return (value, level) ->
-                    column.write(convertInstant((Instant) value, field), level, definitionLevel);
+                    column.write(field.convertInstant((Instant) value), level, definitionLevel);
         } else if (type == BigDecimal.class
                 && field.precision() <= ParquetSchemas.MAX_LONG_PRECISION) {
             return (value, level) ->
                     column.write(
-                            unscaleDecimal((BigDecimal) value, field).longValue(),
+                            field.unscaleDecimal((BigDecimal) value).longValue(),
                             level,
                             definitionLevel);
         }
@@ -177,7 +175,7 @@ final class RecordShredder {
                         // The job may reuse its array.
                         case byte[] array -> array.clone();
                         case Enum<?> constant -> Utf8.encodeText(constant.name());
-                        case BigDecimal decimal -> extendSign(unscaleDecimal(decimal, field));
+                        case BigDecimal decimal -> extendSign(field.unscaleDecimal(decimal));
                         default -> Utf8.encodeText(value.toString());
                     };
             binaryBytes += bytes.length;
@@ -200,54 +198,11 @@ final class RecordShredder {
         }
     }
 
-    private static int convertDate(LocalDate date, Field field) {
-        long day = date.toEpochDay();
-        if (day != (int) day) {
-            throw createException(field, date, "DATE; use a date within 5 million years of 1970");
-        }
-        return (int) day;
-    }
-
-    private static long convertInstant(Instant time, Field field) {
-        if (time.getNano() % 1000 != 0) {
-            throw createException(field, time, "TIMESTAMP; call truncatedTo(ChronoUnit.MICROS)");
-        }
-        try {
-            return Math.addExact(
-                    Math.multiplyExact(time.getEpochSecond(), 1_000_000), time.getNano() / 1000);
-        } catch (ArithmeticException _) {
-            throw createException(
-                    field, time, "TIMESTAMP; use a time within 290,000 years of 1970");
-        }
-    }
-
-    private static BigInteger unscaleDecimal(BigDecimal value, Field field) {
-        if (value.signum() == 0) {
-            return BigInteger.ZERO;
-        }
-        // The checks precede setScale, which takes unbounded time for an extreme exponent.
-        if ((value.scale() > field.scale() && value.stripTrailingZeros().scale() > field.scale())
-                || (long) value.precision() - value.scale() > field.precision() - field.scale()) {
-            throw createException(
-                    field,
-                    value,
-                    "DECIMAL(%d, %d); round the value, or annotate the component with @Decimal"
-                            .formatted(field.precision(), field.scale()));
-        }
-        return value.setScale(field.scale(), RoundingMode.UNNECESSARY).unscaledValue();
-    }
-
     private static byte[] extendSign(BigInteger value) {
         byte[] digits = value.toByteArray();
         byte[] bytes = new byte[ParquetSchemas.WIDE_DECIMAL_BYTES];
         Arrays.fill(bytes, (byte) (value.signum() < 0 ? -1 : 0));
         System.arraycopy(digits, 0, bytes, bytes.length - digits.length, digits.length);
         return bytes;
-    }
-
-    private static MalformedRecordException createException(
-            Field field, Object value, String advice) {
-        return new MalformedRecordException(
-                "%s=%.80s does not fit Parquet's %s".formatted(field.path(), value, advice));
     }
 }

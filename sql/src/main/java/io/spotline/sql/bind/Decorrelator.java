@@ -171,7 +171,7 @@ final class Decorrelator {
             case Plan.Join join -> pushIntoJoin(join);
             case Plan.Union union -> pushIntoUnion(union);
             case Plan.Shared shared -> pushIntoShared(shared);
-            case Plan.Scan _, Plan.Range _, Plan.KeyFilter _ ->
+            case Plan.Scan _, Plan.Range _, Plan.KeyFilter _, Plan.MapBatches _ ->
                     throw new IllegalStateException("a source is correlated");
         };
     }

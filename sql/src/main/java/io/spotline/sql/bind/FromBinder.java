@@ -170,6 +170,26 @@ record FromBinder(Context context, Scope outer) {
     }
 
     private Relation bindTableFunction(SqlCall call) {
+        String name = ExpressionBinder.getFunctionName(call);
+        List<SqlNode> operands = call.getOperandList();
+        if (name.equals(BatchFunctionBinder.FUNCTION_NAME)) {
+            SqlNode input = operands.isEmpty() ? call : operands.getFirst();
+            if (!input.isA(SqlKind.QUERY) && input.getKind() != SqlKind.IDENTIFIER) {
+                throw new QueryException(name + " takes a table and a function");
+            }
+            return new BatchFunctionBinder(
+                            bindArguments(name, operands.subList(1, operands.size())), glob -> glob)
+                    .bindCall(bindItem(input, outer));
+        }
+        Plan.Project table = context.tableFunctions().planCall(bindArguments(name, operands));
+        List<Field> fields =
+                table.assignments().stream()
+                        .map(column -> new Field(column.column().getName(), column.value()))
+                        .toList();
+        return new Relation(table.input(), fields).projectFields("", List.of());
+    }
+
+    private TableArguments bindArguments(String functionName, List<SqlNode> operands) {
         ExpressionBinder binder =
                 new ExpressionBinder(
                         context,
@@ -177,7 +197,7 @@ record FromBinder(Context context, Scope outer) {
                         new QueryBlock(context, Plan.Range.createSingleRow()));
         List<Expression> positional = new ArrayList<>();
         Map<String, Expression> named = new LinkedHashMap<>();
-        for (SqlNode argument : call.getOperandList()) {
+        for (SqlNode argument : operands) {
             int nameIndex =
                     argument.getKind() == SqlKind.ARGUMENT_ASSIGNMENT
                             ? 1
@@ -192,14 +212,7 @@ record FromBinder(Context context, Scope outer) {
                 }
             }
         }
-        String name = ExpressionBinder.getFunctionName(call);
-        Plan.Project table =
-                context.tableFunctions().planCall(new TableArguments(name, positional, named));
-        List<Field> fields =
-                table.assignments().stream()
-                        .map(column -> new Field(column.column().getName(), column.value()))
-                        .toList();
-        return new Relation(table.input(), fields).projectFields("", List.of());
+        return new TableArguments(functionName, positional, named);
     }
 
     private Relation bindJoin(SqlJoin join, Relation left, Relation right) {

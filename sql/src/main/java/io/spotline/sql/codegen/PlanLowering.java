@@ -72,6 +72,8 @@ final class PlanLowering {
                     case Plan.Project project -> lowerProject(project, inputs.getFirst());
                     case Plan.Expand expand -> lowerExpand(expand, inputs.getFirst());
                     case Plan.Unnest unnest -> lowerUnnest(unnest, inputs.getFirst(), required);
+                    case Plan.MapBatches call ->
+                            new BatchFunctionLowering(job, call).lowerCall(inputs.getFirst());
                     case Plan.Join join ->
                             new JoinLowering(
                                             job,

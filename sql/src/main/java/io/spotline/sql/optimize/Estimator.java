@@ -194,6 +194,7 @@ public final class Estimator {
             }
             case Plan.Expand expand ->
                     new Estimate(inputs.getFirst().rowCount * expand.rows().size(), Map.of());
+            case Plan.MapBatches _ -> new Estimate(inputs.getFirst().rowCount, Map.of());
             case Plan.Unnest _ ->
                     new Estimate(
                             inputs.getFirst().rowCount * ELEMENTS_PER_LIST,

@@ -78,6 +78,7 @@ public final class PlanPrinter {
                             + expand.rows().size()
                             + " rows of "
                             + formatExpressions(expand.columns());
+            case Plan.MapBatches call -> "map batches to " + formatExpressions(call.columns());
             case Plan.Unnest unnest -> "unnest " + formatExpression(unnest.list());
             case Plan.Join join ->
                     "%s %s %s on %s"

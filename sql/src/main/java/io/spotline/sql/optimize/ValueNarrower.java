@@ -93,7 +93,10 @@ final class ValueNarrower {
             replacements.putAll(inputReplacements);
             bounds.addBounds(inputBounds);
         }
-        if (!(inputs.isEmpty() || node instanceof Plan.Expand || node instanceof Plan.Unnest)) {
+        if (!(inputs.isEmpty()
+                || node instanceof Plan.Expand
+                || node instanceof Plan.Unnest
+                || node instanceof Plan.MapBatches)) {
             maxRowCount = Math.min(rowCountProduct, MAX_ROW_COUNT);
         }
         return switch (node) {

@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A word, a literal or a symbol of a script, at its offset. */
-record Token(String text, int offset) {
+public record Token(String text, int offset) {
     private static final Pattern NEXT =
             Pattern.compile(
                     "(?<space>[\\s\\u00a0\\ufeff]++|--[^\\r\\n]*+)"
@@ -21,8 +21,8 @@ record Token(String text, int offset) {
     private static final Pattern COMMENT_DELIMITER = Pattern.compile("/\\*|\\*/");
 
     /** Omits white space and comments. */
-    static List<Token> splitScript(
-            String script, BiFunction<Integer, String, SqlException> createError) {
+    public static List<Token> splitScript(
+            String script, BiFunction<Integer, String, RuntimeException> createError) {
         List<Token> tokens = new ArrayList<>();
         Matcher matcher = NEXT.matcher(script);
         for (int offset = 0; matcher.find(offset); ) {
@@ -47,7 +47,7 @@ record Token(String text, int offset) {
         return tokens;
     }
 
-    boolean matchesText(String expected) {
+    public boolean matchesText(String expected) {
         return text.equalsIgnoreCase(expected);
     }
 
@@ -55,14 +55,14 @@ record Token(String text, int offset) {
         return text.startsWith("'");
     }
 
-    boolean isName() {
+    public boolean isName() {
         return text.startsWith("\"")
                 || ((Character.isLetter(text.codePointAt(0)) || text.startsWith("_"))
                         && !text.endsWith("'"));
     }
 
     /** Returns a name or a string without its quotes. */
-    String unquoteText() {
+    public String unquoteText() {
         String quote = text.substring(0, 1);
         return isString() || quote.equals("\"")
                 ? text.substring(1, text.length() - 1).replace(quote + quote, quote)

@@ -1,5 +1,6 @@
 package io.spotline.sql.plan;
 
+import io.spotline.api.PythonFunction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -24,6 +25,7 @@ public sealed interface Plan {
         return !(this instanceof Project
                 || this instanceof Aggregate
                 || this instanceof Expand
+                || this instanceof MapBatches
                 || this instanceof Shared
                 || this instanceof Union);
     }
@@ -196,6 +198,27 @@ public sealed interface Plan {
         @Override
         public Plan transformNode(UnaryOperator<Plan> mapInput, UnaryOperator<Expression> map) {
             return new Unnest(mapInput.apply(input), map.apply(list), element, ordinal);
+        }
+    }
+
+    /**
+     * The rows that a Python function returns for batches of {@code arguments}. No operator moves
+     * across it, because a row of the result can depend on all rows of its batch.
+     *
+     * @param columns have external types, as the arguments do
+     */
+    record MapBatches(
+            Plan input, List<Assignment> arguments, PythonFunction function, List<Column> columns)
+            implements Plan {
+        @Override
+        public List<Column> getColumns() {
+            return columns;
+        }
+
+        @Override
+        public Plan transformNode(UnaryOperator<Plan> mapInput, UnaryOperator<Expression> map) {
+            return new MapBatches(
+                    mapInput.apply(input), Assignment.mapValues(arguments, map), function, columns);
         }
     }
 

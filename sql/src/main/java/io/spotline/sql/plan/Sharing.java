@@ -22,7 +22,7 @@ public final class Sharing {
     private static boolean isOrderSensitive(Plan plan) {
         return switch (plan) {
             case Plan.Shared _ -> false;
-            case Plan.Window _ -> true;
+            case Plan.Window _, Plan.MapBatches _ -> true;
             case Plan.Sort sort when sort.isLimited() -> true;
             case Plan.Aggregate aggregate
                     when aggregate.folds().stream().anyMatch(Sharing::isOrderSensitive) ->

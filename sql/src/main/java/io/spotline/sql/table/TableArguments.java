@@ -19,7 +19,7 @@ public record TableArguments(
         return (String) evaluateArgument(positional.getFirst(), SqlType.Scalar.VARCHAR);
     }
 
-    void checkShape(int positionalCount, String description, String... optionNames) {
+    public void checkShape(int positionalCount, String description, String... optionNames) {
         if (positional.size() != positionalCount
                 || !List.of(optionNames).containsAll(options.keySet())) {
             throw new QueryException(
@@ -34,19 +34,19 @@ public record TableArguments(
         }
     }
 
-    Optional<String> findText(String name) {
+    public Optional<String> findText(String name) {
         return Optional.ofNullable(options.get(name))
                 .map(value -> (String) evaluateArgument(value, SqlType.Scalar.VARCHAR));
     }
 
-    boolean getFlag(String name, boolean defaultValue) {
+    public boolean getFlag(String name, boolean defaultValue) {
         return (Boolean)
                 evaluateArgument(
                         options.getOrDefault(name, Literal.createBoolean(defaultValue)),
                         SqlType.Scalar.BOOLEAN);
     }
 
-    Object evaluateArgument(Expression argument, SqlType type) {
+    public Object evaluateArgument(Expression argument, SqlType type) {
         Expression value = Casts.coerceValue(argument, type);
         Object result = Simplifier.isConstant(value) ? Simplifier.evaluateConstant(value) : null;
         if (result == null) {

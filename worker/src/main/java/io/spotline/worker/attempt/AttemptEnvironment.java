@@ -33,6 +33,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,10 @@ final class AttemptEnvironment implements TaskEnvironment {
     private final @Nullable AttemptLog log;
     private final AtomicBoolean isActive = new AtomicBoolean();
     private final CommandUsages commandUsages = new CommandUsages();
+
+    /** The scratch directory, and those of the interpreters that the attempt has used. */
+    private final Set<Path> directories = ConcurrentHashMap.newKeySet();
+
     private volatile @Nullable Path scratchDirectory;
 
     AttemptEnvironment(
@@ -98,13 +104,11 @@ final class AttemptEnvironment implements TaskEnvironment {
 
     /** Returns the command lines of the task's running commands. Blocks. */
     List<String> listCommands() {
-        Path directory = scratchDirectory;
-        return directory == null ? List.of() : JobActivity.listCommands(directory);
+        return directories.stream().map(JobActivity::listCommands).flatMap(List::stream).toList();
     }
 
     long measureScratchDirectory() {
-        Path directory = scratchDirectory;
-        return directory == null ? 0 : DataDirectory.measureTree(directory);
+        return directories.stream().mapToLong(DataDirectory::measureTree).sum();
     }
 
     @Override
@@ -165,9 +169,20 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public synchronized Path getScratchDirectory() throws IOException {
         if (scratchDirectory == null) {
-            scratchDirectory = Files.createDirectory(job.allocateScratchPath());
+            scratchDirectory = createJobDirectory();
+            directories.add(scratchDirectory);
         }
         return scratchDirectory;
+    }
+
+    @Override
+    public Path createJobDirectory() throws IOException {
+        return Files.createDirectory(job.allocateScratchPath());
+    }
+
+    @Override
+    public void adoptJobDirectory(Path directory) {
+        directories.add(directory);
     }
 
     @Override

@@ -1,0 +1,188 @@
+package io.spotline.execution.pipe;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spotline.api.Command;
+import io.spotline.execution.operator.OperatorContext;
+import io.spotline.execution.task.TaskContext;
+import io.spotline.format.arrow.BatchReader;
+import io.spotline.protocol.message.CommandUsage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Python process that has loaded one function, and forks for each batch. It serves one task at a
+ * time, and is closed after any failure. {@code spotline_runner.py} describes the protocol.
+ */
+final class Interpreter implements BatchReader.Source, Closeable {
+    private static final String RUNNER_NAME = "spotline_runner.py";
+    private static final int STATUS_BYTES = 16;
+    private static final int STATUS_MARKER = 0x544f5053;
+
+    record Key(BatchFunction<?, ?> function, SideFiles sideFiles) {}
+
+    private final Key key;
+    private final CommandDirectory directory;
+    private final Runnable dependencyRecorder;
+    private @Nullable CommandProcess process;
+    private @Nullable OperatorContext context;
+    private Map<Path, Object> initialFiles = Map.of();
+    private double cpuSeconds;
+    private double reportedCpuSeconds;
+    private int unreportedProcessCount;
+
+    /** The process starts with the first batch. */
+    Interpreter(OperatorContext context, Key key) throws IOException {
+        this.key = key;
+        directory =
+                new CommandDirectory(
+                        context,
+                        key.function.getCommand(),
+                        context.task().getEnvironment().createJobDirectory());
+        dependencyRecorder = directory::recordDependencies;
+        attachTask(context);
+    }
+
+    CommandDirectory getDirectory() {
+        return directory;
+    }
+
+    boolean canServe(Key otherKey) {
+        return key.equals(otherKey) && process != null && process.findExit().isEmpty();
+    }
+
+    void attachTask(OperatorContext newContext) {
+        context = newContext;
+        directory.attachTask(newContext);
+        newContext.task().addDependencyRecorder(dependencyRecorder);
+    }
+
+    /** Gives the task the dependencies of all batches so far, also of those of earlier tasks. */
+    void finishTask() {
+        directory.recordDependencies();
+        detachTask();
+    }
+
+    private void detachTask() {
+        OperatorContext current = Objects.requireNonNull(context);
+        if (process != null) {
+            CommandUsage usage =
+                    process.describeUsage()
+                            .setOperatorName(current.name())
+                            .setProcessCount(unreportedProcessCount)
+                            .setCpuSeconds(cpuSeconds - reportedCpuSeconds)
+                            .build();
+            current.task().getEnvironment().recordCommandUsage(usage);
+        }
+        unreportedProcessCount = 0;
+        reportedCpuSeconds = cpuSeconds;
+        current.task().removeDependencyRecorder(dependencyRecorder);
+        directory.detachTask();
+        context = null;
+    }
+
+    /** The result follows, as an IPC stream. */
+    void startBatch(List<ByteBuffer> message, long seed) throws IOException {
+        getTask().watchSignals();
+        if (process == null) {
+            startProcess();
+        }
+        getProcess().restartTimer();
+        writeNumber(seed);
+        writeFrame(message);
+    }
+
+    /** Returns whether the next batch would find the files that this one has found. */
+    boolean finishBatch() throws IOException {
+        readStatus();
+        directory.verifySideFiles();
+        return directory.listFileVersions().equals(initialFiles);
+    }
+
+    private void startProcess() throws IOException {
+        try (InputStream runner =
+                Objects.requireNonNull(Interpreter.class.getResourceAsStream(RUNNER_NAME))) {
+            Files.copy(runner, directory.getWorkingDirectory().resolve(RUNNER_NAME));
+        }
+        BatchFunction<?, ?> function = key.function;
+        Command command = function.getCommand();
+        process = directory.createProcess(List.of(RUNNER_NAME, "" + command.coreCount()));
+        unreportedProcessCount++;
+        for (byte[] frame :
+                List.of(
+                        function.python().definition().getBytes(UTF_8),
+                        function.getArrowInputType().getSchema(),
+                        function.getArrowResultType().getSchema())) {
+            writeFrame(List.of(ByteBuffer.wrap(frame)));
+        }
+        readStatus();
+        initialFiles = directory.listFileVersions();
+    }
+
+    private void writeNumber(long value) throws IOException {
+        getProcess()
+                .writeBytes(
+                        ByteBuffer.allocate(Long.BYTES).order(LITTLE_ENDIAN).putLong(value).array(),
+                        Long.BYTES);
+    }
+
+    private void writeFrame(List<ByteBuffer> parts) throws IOException {
+        writeNumber(parts.stream().mapToLong(ByteBuffer::limit).sum());
+        for (ByteBuffer part : parts) {
+            getProcess().writeBytes(part.array(), part.limit());
+        }
+    }
+
+    private void readStatus() throws IOException {
+        ByteBuffer status = ByteBuffer.allocate(STATUS_BYTES).order(LITTLE_ENDIAN);
+        readFully(status.array(), STATUS_BYTES);
+        if (status.getInt() != STATUS_MARKER) {
+            throw new CommandFailedException(
+                    "the interpreter %s wrote \"%s\" to its standard output before it ran the function"
+                            .formatted(
+                                    key.function.getCommand().arguments(),
+                                    new String(status.array(), UTF_8)));
+        }
+        if (status.getInt() != 0) {
+            getTask().startSignalSentinel();
+        }
+        cpuSeconds = status.getDouble();
+    }
+
+    @Override
+    public void readFully(byte[] target, int length) throws IOException {
+        getProcess().readResponse(target, length);
+    }
+
+    private CommandProcess getProcess() {
+        return Objects.requireNonNull(process);
+    }
+
+    private TaskContext getTask() {
+        return Objects.requireNonNull(context).task();
+    }
+
+    @Override
+    public void close() {
+        if (process != null) {
+            process.close();
+        }
+        if (context != null) {
+            detachTask();
+        }
+        try {
+            directory.deleteFiles();
+        } catch (IOException _) {
+            // The worker deletes its data directory when it stops.
+        }
+    }
+}
