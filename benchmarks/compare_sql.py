@@ -7,7 +7,6 @@ import math
 import shutil
 import statistics
 import sys
-import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
@@ -18,7 +17,7 @@ from duckdb_runs import DuckDbProcess, quote_path, start_duckdb
 from harness import Benchmark, Run, create_parser
 from inputs import generate_once
 from spark_runs import SparkCluster, start_spark
-from spotline_runs import SpotlineCluster, create_run, run_command, start_spotline
+from spotline_runs import SpotlineCluster, start_spotline
 from sql_inputs import (
     format_copy,
     format_views,
@@ -86,23 +85,8 @@ def has_equal_rows(actual: Rows, expected: Rows) -> bool:
 def run_spotline_query(
     cluster: SpotlineCluster, views: str, query: str
 ) -> tuple[Run, Rows]:
-    """The wall time is the job's. command_seconds includes the client's start and its planning."""
-    cluster.job_count += 1
     output_directory = cluster.data_directory / f"output-{cluster.job_count}"
-    report_path = cluster.log_directory / f"report-{cluster.job_count}.json"
-    arguments = [
-        cluster.get_cluster_option(),
-        "--json",
-        "--quiet",
-        f"--output={output_directory}",
-    ]
-    arguments += [f"--timeout={cluster.timeout_seconds:.0f}s", "-c"]
-    arguments += [views + format_copy(query, "result")]
-    start_time = time.monotonic()
-    report_path.write_text(run_command(cluster.log_directory, "sql", *arguments))
-    command_seconds = time.monotonic() - start_time
-    run = create_run(report_path, output_directory)
-    run.details["command_seconds"] = command_seconds
+    run = cluster.run_script(views + format_copy(query, "result"), output_directory)
     rows = read_rows(output_directory.glob("result/part-*"))
     shutil.rmtree(output_directory, ignore_errors=True)
     return run, rows

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -123,6 +124,22 @@ class SpotlineCluster:
             f"--arg=rows={row_count}",
         )
         shutil.rmtree(output_directory, ignore_errors=True)
+        return run
+
+    def run_script(self, script: str, output_directory: Path) -> Run:
+        """The wall time is the job's. command_seconds includes the client's start and planning."""
+        self.job_count += 1
+        report_path = self.log_directory / f"report-{self.job_count}.json"
+        arguments = [self.get_cluster_option(), "--json", "--quiet", "-c", script]
+        arguments += [
+            f"--output={output_directory}",
+            f"--timeout={self.timeout_seconds:.0f}s",
+        ]
+        start_time = time.monotonic()
+        report_path.write_text(run_command(self.log_directory, "sql", *arguments))
+        command_seconds = time.monotonic() - start_time
+        run = create_run(report_path, output_directory)
+        run.details["command_seconds"] = command_seconds
         return run
 
     def submit_job(
