@@ -76,7 +76,7 @@ def run_spark(
     function = getattr(batch_functions, function_name)
     start_time = time.monotonic()
     scores = session.read.parquet(directory).mapInArrow(
-        functools.partial(map, function), schema
+        lambda batches: map(function, batches), schema
     )
     scores.createOrReplaceTempView("scores")
     session.sql(query).write.parquet(output)

@@ -7,9 +7,9 @@ import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.format.arrow.BatchReader;
 import io.spotline.format.arrow.BatchWriter;
+import io.spotline.format.arrow.MessagePart;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -70,10 +70,10 @@ final class BatchFunctionOperator<T, R> extends Operator<T> implements Closeable
     }
 
     private void finishBatch() {
-        List<ByteBuffer> message = writer.takeMessage();
+        List<MessagePart> message = writer.takeMessage();
         HashStream64 digest = Hashing.xxh3_64().hashStream();
-        for (ByteBuffer part : message) {
-            digest.putBytes(part.array(), 0, part.limit());
+        for (MessagePart part : message) {
+            digest.putBytes(part.array(), 0, part.length());
         }
         gate.digestInput(Longs.toByteArray(digest.getAsLong()));
         gate.endBatch();
@@ -90,7 +90,7 @@ final class BatchFunctionOperator<T, R> extends Operator<T> implements Closeable
         }
     }
 
-    private void callFunction(List<ByteBuffer> message, long seed) throws IOException {
+    private void callFunction(List<MessagePart> message, long seed) throws IOException {
         if (interpreter == null) {
             interpreter =
                     InterpreterPool.getPool(context.task()).takeInterpreter(context, function);

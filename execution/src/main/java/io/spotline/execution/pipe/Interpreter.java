@@ -7,6 +7,7 @@ import io.spotline.api.Command;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.format.arrow.BatchReader;
+import io.spotline.format.arrow.MessagePart;
 import io.spotline.protocol.message.CommandUsage;
 import java.io.Closeable;
 import java.io.IOException;
@@ -91,7 +92,7 @@ final class Interpreter implements BatchReader.Source, Closeable {
     }
 
     /** The result follows, as an IPC stream. */
-    void startBatch(List<ByteBuffer> message, long seed) throws IOException {
+    void startBatch(List<MessagePart> message, long seed) throws IOException {
         getTask().watchSignals();
         if (process == null) {
             startProcess();
@@ -122,7 +123,7 @@ final class Interpreter implements BatchReader.Source, Closeable {
                         function.python().definition().getBytes(UTF_8),
                         function.getArrowInputType().getSchema(),
                         function.getArrowResultType().getSchema())) {
-            writeFrame(List.of(ByteBuffer.wrap(frame)));
+            writeFrame(List.of(new MessagePart(frame)));
         }
         readStatus();
         initialFiles = directory.listFileVersions();
@@ -135,10 +136,10 @@ final class Interpreter implements BatchReader.Source, Closeable {
                         Long.BYTES);
     }
 
-    private void writeFrame(List<ByteBuffer> parts) throws IOException {
-        writeNumber(parts.stream().mapToLong(ByteBuffer::limit).sum());
-        for (ByteBuffer part : parts) {
-            getProcess().writeBytes(part.array(), part.limit());
+    private void writeFrame(List<MessagePart> parts) throws IOException {
+        writeNumber(parts.stream().mapToLong(MessagePart::length).sum());
+        for (MessagePart part : parts) {
+            getProcess().writeBytes(part.array(), part.length());
         }
     }
 

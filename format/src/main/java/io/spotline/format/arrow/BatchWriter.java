@@ -2,7 +2,6 @@ package io.spotline.format.arrow;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import io.spotline.format.parquet.Field;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.arrow.flatbuf.Buffer;
@@ -52,17 +51,16 @@ public final class BatchWriter<T> {
     }
 
     /**
-     * Ends the batch, and returns the parts of its message. They have arrays, and are valid until
-     * the next record.
+     * Ends the batch, and returns the parts of its message. They are valid until the next record.
      */
-    public List<ByteBuffer> takeMessage() {
-        List<ByteBuffer> buffers = new ArrayList<>();
+    public List<MessagePart> takeMessage() {
+        List<MessagePart> buffers = new ArrayList<>();
         columns.forEach(column -> column.addBuffers(buffers));
-        List<ByteBuffer> parts = new ArrayList<>();
-        parts.add(ByteBuffer.wrap(encodeMetadata(buffers)));
-        for (ByteBuffer buffer : buffers) {
+        List<MessagePart> parts = new ArrayList<>();
+        parts.add(new MessagePart(encodeMetadata(buffers)));
+        for (MessagePart buffer : buffers) {
             parts.add(buffer);
-            parts.add(ByteBuffer.allocate(getAlignedLength(buffer) - buffer.remaining()));
+            parts.add(new MessagePart(new byte[getAlignedLength(buffer) - buffer.length()]));
         }
         root.clearRows();
         columns.forEach(ColumnWriter::clearRows);
@@ -71,7 +69,7 @@ public final class BatchWriter<T> {
     }
 
     /** A flatbuffer is written backwards. */
-    private byte[] encodeMetadata(List<ByteBuffer> buffers) {
+    private byte[] encodeMetadata(List<MessagePart> buffers) {
         FlatBufferBuilder builder = new FlatBufferBuilder();
         RecordBatch.startNodesVector(builder, columns.size());
         for (ColumnWriter column : columns.reversed()) {
@@ -81,9 +79,9 @@ public final class BatchWriter<T> {
         long bodyLength = buffers.stream().mapToLong(BatchWriter::getAlignedLength).sum();
         long offset = bodyLength;
         RecordBatch.startBuffersVector(builder, buffers.size());
-        for (ByteBuffer buffer : buffers.reversed()) {
+        for (MessagePart buffer : buffers.reversed()) {
             offset -= getAlignedLength(buffer);
-            Buffer.createBuffer(builder, offset, buffer.remaining());
+            Buffer.createBuffer(builder, offset, buffer.length());
         }
         int header =
                 RecordBatch.createRecordBatch(
@@ -91,7 +89,7 @@ public final class BatchWriter<T> {
         return Messages.finishMetadata(builder, MessageHeader.RecordBatch, header, bodyLength);
     }
 
-    private static int getAlignedLength(ByteBuffer buffer) {
-        return Messages.alignLength(buffer.remaining());
+    private static int getAlignedLength(MessagePart buffer) {
+        return Messages.alignLength(buffer.length());
     }
 }

@@ -9,7 +9,6 @@ import io.spotline.format.parquet.Field;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -67,7 +66,7 @@ final class ColumnWriter {
     }
 
     /** Adds the buffers in the order of the IPC format. */
-    void addBuffers(List<ByteBuffer> buffers) {
+    void addBuffers(List<MessagePart> buffers) {
         BitSet validRows = new BitSet();
         if (!nullRows.isEmpty()) {
             validRows.set(0, rowCount);
@@ -75,17 +74,17 @@ final class ColumnWriter {
         }
         buffers.add(encodeBits(validRows, nullRows.isEmpty() ? 0 : rowCount));
         if (kind.hasOffsets()) {
-            buffers.add(ByteBuffer.wrap(offsets, 0, (rowCount + 1) * Integer.BYTES));
+            buffers.add(new MessagePart(offsets, (rowCount + 1) * Integer.BYTES));
         }
         if (kind == ColumnKind.BOOLEAN) {
             buffers.add(encodeBits(trueRows, rowCount));
         } else if (kind.hasValues()) {
-            buffers.add(ByteBuffer.wrap(values, 0, valueBytes));
+            buffers.add(new MessagePart(values, valueBytes));
         }
     }
 
-    private static ByteBuffer encodeBits(BitSet bits, int bitCount) {
-        return ByteBuffer.wrap(Arrays.copyOf(bits.toByteArray(), Math.ceilDiv(bitCount, 8)));
+    private static MessagePart encodeBits(BitSet bits, int bitCount) {
+        return new MessagePart(Arrays.copyOf(bits.toByteArray(), Math.ceilDiv(bitCount, 8)));
     }
 
     void clearRows() {

@@ -9,12 +9,12 @@ import io.spotline.sql.plan.Plan;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.table.TableArguments;
+import io.spotline.sql.table.TableFunctions;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /** Binds {@code map_batches}, whose {@code arguments} follow its input. */
-record BatchFunctionBinder(TableArguments arguments, UnaryOperator<String> resolveGlob) {
+record BatchFunctionBinder(TableArguments arguments, TableFunctions tables) {
     static final String FUNCTION_NAME = "map_batches";
 
     Relation bindCall(Relation input) {
@@ -85,7 +85,7 @@ record BatchFunctionBinder(TableArguments arguments, UnaryOperator<String> resol
                 List.of(arguments.findText("python").orElse("python3")),
                 arguments.findText("side_files").stream()
                         .flatMap(String::lines)
-                        .map(resolveGlob)
+                        .map(tables::resolveGlob)
                         .toList(),
                 Command.DEFAULT_BATCH_BYTES,
                 (int) getNumber("cores", 1, Integer.MAX_VALUE),
@@ -94,7 +94,7 @@ record BatchFunctionBinder(TableArguments arguments, UnaryOperator<String> resol
                 List.of(),
                 arguments.getFlag("traced", true),
                 arguments.getFlag("deterministic", true),
-                arguments.findText("environment").map(resolveGlob).orElse(""));
+                arguments.findText("environment").map(tables::resolveUri).orElse(""));
     }
 
     private long getNumber(String name, long defaultValue, long maxValue) {

@@ -178,7 +178,8 @@ record FromBinder(Context context, Scope outer) {
                 throw new QueryException(name + " takes a table and a function");
             }
             return new BatchFunctionBinder(
-                            bindArguments(name, operands.subList(1, operands.size())), glob -> glob)
+                            bindArguments(name, operands.subList(1, operands.size())),
+                            context.tableFunctions())
                     .bindCall(bindItem(input, outer));
         }
         Plan.Project table = context.tableFunctions().planCall(bindArguments(name, operands));

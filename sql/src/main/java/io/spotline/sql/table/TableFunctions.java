@@ -52,7 +52,7 @@ public final class TableFunctions {
                             arguments
                                     .findText("reference")
                                     .filter(glob -> !glob.isEmpty())
-                                    .map(glob -> StorageUris.resolveGlob(glob, workingDirectory))
+                                    .map(this::resolveGlob)
                                     .orElse(""));
             case "read_fastq" -> SequencingTables.inspectReads(listFiles(arguments.getGlob()));
             case "read_bed" -> SequencingTables.inspectRegions(listFiles(arguments.getGlob()));
@@ -70,6 +70,15 @@ public final class TableFunctions {
                             "the table function %s is unknown; use read_parquet, read_csv, read_bam, read_fastq, read_vcf, read_bed, read_gtf, read_gff or generate_series"
                                     .formatted(arguments.functionName()));
         };
+    }
+
+    /** Makes a relative path absolute, because the job can be defined in another directory. */
+    public String resolveGlob(String glob) {
+        return StorageUris.resolveGlob(glob, workingDirectory);
+    }
+
+    public String resolveUri(String uri) {
+        return StorageUris.resolveUri(uri, workingDirectory);
     }
 
     private InputFiles listFiles(String glob) {
