@@ -56,6 +56,7 @@ class EnvironmentIT {
             cp --parents "$(ldd bin/bwa | grep -o '/[^ ]*/libc[.]' | xargs dirname)/libgcc_s.so.1" .""";
     private static final String BUCKET_URI = "s3://" + LocalCluster.BUCKET_NAME;
     private static final int WORKER_COUNT = 3;
+    private static final int SAMPLE_COUNT = 3;
     private static final double TRACE_SECONDS_PER_RUN = 30_000;
 
     @TempDir private Path directory;
@@ -64,7 +65,7 @@ class EnvironmentIT {
     void runsReusesAndRecoversCommandsOfEnvironments() throws Exception {
         assumeTrue(TOOLS.stream().allMatch(TestFiles::isOnPath), TOOLS + " are not all on PATH");
         assumeTrue(EnvironmentTools.findFault().isEmpty(), "this machine cannot run environments");
-        GenerateSamples.writeInputs(directory.resolve("input"), 2, 4000, 1);
+        GenerateSamples.writeInputs(directory.resolve("input"), SAMPLE_COUNT, 4000, 1);
         new Launcher(directory)
                 .setScript(Path.of("sh"))
                 .checkCommand("-ec", "bwa index input/genome.fa; samtools faidx input/genome.fa");
@@ -92,6 +93,17 @@ class EnvironmentIT {
                             client,
                             planJob("expected", conda).submitJob(client),
                             JobStates.COMPLETED);
+            replaceWorkers(cluster, config);
+            JobReport cached =
+                    awaitEnd(
+                            client,
+                            planJob("cached", conda).submitJob(client),
+                            JobStates.COMPLETED);
+            assertThat(cached.getBranchCounts().getCachedCount()).isEqualTo(SAMPLE_COUNT - 1);
+            assertThat(cached.getCacheMissesList())
+                    .singleElement()
+                    .satisfies(miss -> assertThat(miss.getReason()).contains("is a spot check"));
+
             Trace trace = TraceGenerator.generateTrace(TraceProfile.CRASH, 1, 0);
             try (TraceRun run =
                     new TraceRun(
@@ -106,14 +118,20 @@ class EnvironmentIT {
                                 JobStates.COMPLETED);
                 assertThat(report.getRevocationCount()).isPositive();
             }
-            for (String name : List.of("expected", "dated")) {
+            for (String name : List.of("expected", "cached", "dated")) {
                 new OutputReader(store)
                         .downloadOutput(BUCKET_URI + "/" + name, directory.resolve(name));
             }
         }
 
-        assertThat(directory.resolve("dated/bams/S1.bam"))
-                .hasSameBinaryContentAs(directory.resolve("expected/bams/S1.bam"));
+        for (String name : List.of("cached", "dated")) {
+            for (int number = 1; number <= SAMPLE_COUNT; number++) {
+                String bam = "/bams/S" + number + ".bam";
+                assertThat(directory.resolve(name + bam))
+                        .hasSameBinaryContentAs(directory.resolve("expected" + bam));
+            }
+        }
+        assertThat(readVariantLines("cached")).isEqualTo(readVariantLines("expected"));
         List<String> datedLines = readVariantLines("dated");
         assertThat(datedLines).anyMatch(line -> line.contains("; Date="));
         assertThat(datedLines)
@@ -146,9 +164,7 @@ class EnvironmentIT {
                 () ->
                         client.listRetainedJobs().getJobsList().stream()
                                 .noneMatch(RetainedJobReport::getSaving));
-        cluster.revokeProcesses(
-                IntStream.range(0, WORKER_COUNT).mapToObj(LocalCluster::getWorkerName).toList());
-        cluster.startWorkers(config);
+        replaceWorkers(cluster, config);
 
         JobReport resumed =
                 runVersionJob(
@@ -164,6 +180,13 @@ class EnvironmentIT {
                                 assertThat(stage.getReused())
                                         .as(stage.getReuseDescription())
                                         .isTrue());
+    }
+
+    private static void replaceWorkers(LocalCluster cluster, ClusterConfig config)
+            throws Exception {
+        cluster.revokeProcesses(
+                IntStream.range(0, WORKER_COUNT).mapToObj(LocalCluster::getWorkerName).toList());
+        cluster.startWorkers(config);
     }
 
     private JobReport runVersionJob(ApiClient client, String environments, JobOptions options)
@@ -214,7 +237,7 @@ class EnvironmentIT {
                 SequencingPipeline.class.getName(),
                 arguments,
                 BUCKET_URI + "/" + outputName,
-                JobOptions.getDefaultInstance());
+                JobOptions.newBuilder().setCacheName("nightly").build());
     }
 
     private static JobReport awaitEnd(ApiClient client, JobReport submitted, String expectedState)
