@@ -304,7 +304,6 @@ class Experiment:
                 f"--store={uri}/cluster",
                 f"--worker-option=--notice={1000 * NOTICE_SECONDS / time_scale:.0f}ms",
                 f"--worker-option=--disk-budget={disk_mib // self.fleet.worker_count}m",
-                f"--worker-option=--compression={self.options.compression}",
                 *self.options.cluster_option,
             ]
             with start_spotline(
@@ -412,9 +411,6 @@ def main() -> int:
     )
     parser.add_argument(
         "--cluster-option", action="append", default=[], help="of 'spotline cluster up'"
-    )
-    parser.add_argument(
-        "--compression", default="zstd", help="of the workers' partition files"
     )
     benchmark = Benchmark(parser)
     experiment = Experiment(benchmark)
