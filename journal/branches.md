@@ -44,7 +44,10 @@ other, so lineage, division, failover and the worker's data path need no second 
 - **Protection.** Other branches keep the slots busy during a rebuild, so a loss costs slot time and no wall time of its own. `BranchPolicy` therefore judges each
   stage once, by expected lost slot time, and saves only gathered datasets: they are small, wait longest, and free every stage before them.
 - **Failures.** A command's failure counts against its branch unless the exit status of one of its traced processes, or its standard error, shows a kill, a full disk or a missing program.
-  That is a heuristic, which errs toward failing the job: the tracer does not see who sent a signal, so a script that kills its own helper counts as killed.
+  That is a heuristic, which errs toward failing the job. The tracer stops at `kill`, so a signal that one process of the command has sent to another is no evidence against the machine.
+  Two senders are excepted: `timeout`, whose effect depends on the machine, and a process that signals itself, which is how programs pass on a signal from outside.
+  The rule goes by the signal's number, because a group kill and a killed helper's threads and parent shells do not have the target's pid.
+  A script that starts a missing program and later fails on bad data makes the same system calls as one that fails because the program is missing, so it still fails the job.
 - **The example** calls variants per sample, and genotypes the gVCFs in the cohort. On one chromosome this gave the same 67 sites as joint calling, with one other genotype.
 
 ## The result cache
@@ -72,8 +75,23 @@ which the key has, or through a static field. So after the definition, the clien
 | None, although functions call libraries; FastCSV, Guava, commons-lang3, commons-math3 | The digest is equal, so branches hit. |
 | Gson, Jackson | Their caches hold reflection objects or calendars, which cannot be digested, so all branches miss. |
 
-Not covered: logging libraries, the JDK's own global state apart from properties, locale and time zone, and whether a static field and a captured value are the same object.
-Rejected: link analysis, which reflection defeats, and recording the arguments of the calls from `define` into libraries, which needs instrumentation.
+Not covered: whether a static field and a captured value are the same object.
+Rejected: link analysis, which reflection defeats, and recording the arguments of the calls from `define` into libraries.
+
+### The JDK's global state
+
+A tester passed a value through `Security.setProperty` and got a stale hit; `--resume` had the same fault. The static fields of the JDK and of logging libraries cannot be digested,
+because the engine's own threads change them. The client now inserts a probe before every call that is *not known* to leave them unchanged (`GlobalStateProbe`).
+If one runs during the definition, the JDK counts as a library with unreadable static fields that every operator uses: the key has the definition's code, all arguments and all loaded files.
+
+| Option | Why not |
+| --- | --- |
+| Add the security properties to the digested settings | Providers, `DriverManager`, time zone rules and loggers' levels remain. |
+| Mark the functions that read such state | `MessageDigest.getInstance`, `ZoneId.of` and `new URL` read it without saying so. |
+| Use the list of calls that need a dedicated JVM | It lists what is known to be harmful, and lacks `Provider.put` and `Logger.setLevel`. It also matches a class that only refers to such a method, so an unused method would end all hits. |
+| Never reuse after such a call | A job that registers a provider or a driver could not be resumed at all. |
+
+The price is a miss of all branches after an edit of the sheet if `define` configures logging, loads native code, or uses a part of the JDK outside the probe's list, such as JDBC.
 
 ## Measurements
 
