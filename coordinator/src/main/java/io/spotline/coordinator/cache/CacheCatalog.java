@@ -213,7 +213,7 @@ public final class CacheCatalog {
                                             .filter(
                                                     descriptor ->
                                                             !keptIds.contains(descriptor.entryId()))
-                                            .map(Descriptor::uri),
+                                            .map(descriptor -> descriptor.object().uri()),
                                     selection.expiredUses.stream().map(cache::formatUseUri))
                             .toList());
             cache.abortCopies(id -> !selection.isActiveEntry(id));

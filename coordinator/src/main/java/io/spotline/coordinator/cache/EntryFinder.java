@@ -79,7 +79,7 @@ final class EntryFinder {
         long byteCount = 0;
         List<Descriptor> readDescriptors = new ArrayList<>();
         for (Descriptor descriptor : descriptorsByIndex.values()) {
-            if ((byteCount += descriptor.length()) <= MAX_ENTRY_BYTES) {
+            if ((byteCount += descriptor.object().length()) <= MAX_ENTRY_BYTES) {
                 readDescriptors.add(descriptor);
             }
         }

@@ -10,11 +10,13 @@ import io.spotline.protocol.message.CacheEntry;
 import io.spotline.protocol.message.CacheIndex;
 import io.spotline.protocol.message.CacheUse;
 import io.spotline.storage.object.ListPage;
+import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,10 +51,9 @@ record StoredCache(ObjectStore store, String uri) {
     private static final long MAX_INDEX_BYTES = 128 << 20;
 
     /**
-     * What a listing says about a descriptor of {@code length} bytes. {@code byteCount} is the size
-     * of the entry's data.
+     * What a listing says about a descriptor. {@code byteCount} is the size of the entry's data.
      */
-    record Descriptor(String uri, long length, String entryId, String keyId, long byteCount) {
+    record Descriptor(ObjectInfo object, String entryId, String keyId, long byteCount) {
         String getVersion() {
             return entryId.substring(keyId.length());
         }
@@ -71,8 +72,7 @@ record StoredCache(ObjectStore store, String uri) {
             if (name.matches()) {
                 descriptors.add(
                         new Descriptor(
-                                object.uri(),
-                                object.length(),
+                                object,
                                 name.group(1),
                                 name.group(2),
                                 Long.parseLong(name.group(3))));
@@ -103,7 +103,7 @@ record StoredCache(ObjectStore store, String uri) {
         ParallelTransfers.transferAll(
                 unindexed,
                 descriptor ->
-                        readMessage(descriptor.uri(), CacheEntry.parser())
+                        readMessage(descriptor.object(), CacheEntry.parser())
                                 .ifPresent(entry -> entriesById.put(descriptor.entryId(), entry)));
         return entriesById;
     }
@@ -114,15 +114,15 @@ record StoredCache(ObjectStore store, String uri) {
      */
     private Map<String, CacheEntry> readIndex() throws IOException {
         Map<String, CacheEntry> entriesById = new HashMap<>();
-        readMessage(uri + "index", CacheIndex.parser())
-                .ifPresent(
-                        index ->
-                                index.getEntriesList()
-                                        .forEach(
-                                                entry ->
-                                                        entriesById.put(
-                                                                CacheEntries.formatEntryId(entry),
-                                                                entry)));
+        Optional<ObjectInfo> object = store.findObject(uri + "index");
+        if (object.isPresent()) {
+            for (CacheEntry entry :
+                    readMessage(object.get(), CacheIndex.parser())
+                            .map(CacheIndex::getEntriesList)
+                            .orElse(List.of())) {
+                entriesById.put(CacheEntries.formatEntryId(entry), entry);
+            }
+        }
         return entriesById;
     }
 
@@ -131,8 +131,8 @@ record StoredCache(ObjectStore store, String uri) {
         List<Descriptor> descriptors = new ArrayList<>();
         long byteCount = 0;
         for (Descriptor descriptor : listDescriptors()) {
-            if (descriptor.length() <= MAX_INDEXED_BYTES
-                    && (byteCount += descriptor.length()) <= MAX_INDEX_BYTES) {
+            if (descriptor.object().length() <= MAX_INDEXED_BYTES
+                    && (byteCount += descriptor.object().length()) <= MAX_INDEX_BYTES) {
                 descriptors.add(descriptor);
             }
         }
@@ -206,7 +206,7 @@ record StoredCache(ObjectStore store, String uri) {
         Queue<CacheUse> uses = new ConcurrentLinkedQueue<>();
         ParallelTransfers.transferAll(
                 store.listObjects(uri + "uses/"),
-                object -> readMessage(object.uri(), CacheUse.parser()).ifPresent(uses::add));
+                object -> readMessage(object, CacheUse.parser()).ifPresent(uses::add));
         return uses.stream()
                 .sorted(Comparator.comparingLong(CacheUse::getTimeMicros).reversed())
                 .toList();
@@ -230,9 +230,18 @@ record StoredCache(ObjectStore store, String uri) {
                         .array());
     }
 
-    private <T> Optional<T> readMessage(String objectUri, Parser<T> parser) throws IOException {
+    /** Takes one request, unless the object has changed since it was listed. */
+    private byte[] readContent(ObjectInfo object) throws IOException {
+        try (InputStream input = store.openObject(object, 0)) {
+            return input.readAllBytes();
+        } catch (ObjectChangedException _) {
+            return store.readBytes(object.uri());
+        }
+    }
+
+    private <T> Optional<T> readMessage(ObjectInfo object, Parser<T> parser) throws IOException {
         try {
-            byte[] bytes = store.readBytes(objectUri);
+            byte[] bytes = readContent(object);
             int length = bytes.length - Long.BYTES;
             return length >= 0
                             && ByteBuffer.wrap(bytes).getLong(length)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.coordinator.cache.StoredCache.Descriptor;
 import io.spotline.protocol.message.CacheUse;
+import io.spotline.storage.object.ObjectInfo;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -12,7 +13,10 @@ class EntrySelectionTest {
     private static final long NOW_MICROS = 100;
     private static final List<Descriptor> DESCRIPTORS =
             Stream.of("a-3", "b-2", "a-1", "c-1", "unused-1")
-                    .map(id -> new Descriptor("", 1, id, id.split("-", 2)[0], 10))
+                    .map(
+                            id ->
+                                    new Descriptor(
+                                            new ObjectInfo("", 1, ""), id, id.split("-", 2)[0], 10))
                     .toList();
 
     private static CacheUse createUse(

@@ -3,6 +3,7 @@ package io.spotline.format.source;
 import io.spotline.plan.BranchPlans;
 import io.spotline.plan.SideFileStages;
 import io.spotline.plan.StageLookup;
+import io.spotline.protocol.message.BranchShape;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.Stage;
@@ -53,7 +54,17 @@ public final class SideFilePlanner {
      */
     public static void checkPaths(StageGraph graph) {
         StageLookup stages = StageLookup.createForGraph(graph);
-        IntStream.range(0, new BranchPlans(graph).getStageCount())
+        BranchPlans plans = new BranchPlans(graph);
+        // Creating the stages of 100,000 branches takes seconds.
+        IntStream branchStageIndexes =
+                IntStream.range(0, graph.getBranchesCount())
+                        .filter(index -> hasSideFiles(plans.getShape(index)))
+                        .flatMap(
+                                index ->
+                                        IntStream.range(
+                                                plans.getFirstStageIndex(index),
+                                                plans.getFirstStageIndex(index + 1)));
+        IntStream.concat(IntStream.range(0, graph.getStagesCount()), branchStageIndexes)
                 .mapToObj(stages::getStage)
                 .map(Stage::getInputsList)
                 .flatMap(List::stream)
@@ -61,6 +72,14 @@ public final class SideFilePlanner {
                 .map(StageInput::getStageIndex)
                 .distinct()
                 .forEach(stageIndex -> checkPaths(stages, stageIndex));
+    }
+
+    private static boolean hasSideFiles(BranchShape shape) {
+        return shape.getStagesList().stream()
+                .anyMatch(
+                        stage ->
+                                stage.getInputsList().stream()
+                                        .anyMatch(StageInput::getIsSideFiles));
     }
 
     private static void checkPaths(StageLookup stages, int inputStageIndex) {

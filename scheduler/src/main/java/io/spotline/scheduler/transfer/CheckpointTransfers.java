@@ -38,6 +38,11 @@ public final class CheckpointTransfers implements JobListener {
     private static final int RESTORES_PER_WORKER = 2;
     private static final int MAX_RESTORE_COUNT = 128;
 
+    /** The restore of a smaller file mostly waits for replies, so more of them run at a time. */
+    private static final long SMALL_FILE_BYTES = 256 << 10;
+
+    private static final int SMALL_FILE_FACTOR = 8;
+
     private record Restore(Partition partition, WorkerState worker, long objectId) {}
 
     private final Map<Long, Restore> restoresById = new LinkedHashMap<>();
@@ -350,26 +355,26 @@ public final class CheckpointTransfers implements JobListener {
         int maxRestoreCount =
                 Math.min(MAX_RESTORE_COUNT, RESTORES_PER_WORKER * fleet.getWorkersByLoad().size());
         for (Iterator<StageRun> stages = job.restorableStages.iterator();
-                stages.hasNext() && restoresById.size() < maxRestoreCount; ) {
+                stages.hasNext() && restoresById.size() < SMALL_FILE_FACTOR * maxRestoreCount; ) {
             StageRun stage = stages.next();
             if (stage.isYieldingDisks()) {
                 continue;
             }
             List<WorkerState> workers =
                     fleet.getWorkersByLoad().stream().filter(fleet::mayUseStore).toList();
-            for (int index;
-                    restoresById.size() < maxRestoreCount
-                            && (index = stage.lineage.restorableIndexes.nextSetBit(0)) >= 0; ) {
+            for (int index; (index = stage.lineage.restorableIndexes.nextSetBit(0)) >= 0; ) {
                 Partition partition = stage.partitions.get(index);
+                int factor = partition.storedBytes < SMALL_FILE_BYTES ? SMALL_FILE_FACTOR : 1;
+                if (restoresById.size() >= factor * maxRestoreCount) {
+                    return;
+                }
                 stage.lineage.restorableIndexes.clear(index);
                 partition.isRestoring = true;
                 stage.checkpoint.restoreCount++;
                 restoreCursor = (restoreCursor + 1) % workers.size();
                 startRestore(partition, workers.get(restoreCursor));
             }
-            if (stage.lineage.restorableIndexes.isEmpty()) {
-                stages.remove();
-            }
+            stages.remove();
         }
     }
 
