@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.spotline.format.source.InputSplits;
 import io.spotline.format.source.PinnedInputs;
 import io.spotline.protocol.message.Source;
+import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.input.InputDigests;
 import io.spotline.storage.object.StorageUris;
@@ -130,7 +131,10 @@ class SubmissionTest extends SingleMemberFixture {
         assertError(group.postJob(missingInput), "missing_input", glob);
         assertError(group.postJob(cyclic), "invalid_graph", "not an earlier stage");
         assertError(group.postJob(escapingSink), "invalid_graph", "../other");
-        assertError(group.postJob(valid.toBuilder().clearGraph()), "invalid_graph", "no stage");
+        assertError(
+                group.postJob(valid.toBuilder().setGraph(StageGraph.getDefaultInstance())),
+                "invalid_graph",
+                "no stage");
         assertError(group.postJob(unknownPolicy), "unknown_policy", "fastest");
         assertError(group.postJob(valid.toBuilder().setClassName("a.B")), "bad_jar", "a.B");
         assertError(

@@ -21,6 +21,7 @@ import io.spotline.protocol.transport.Transport;
 import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.log.LogSender;
+import io.spotline.worker.planning.PlannerPool;
 import io.spotline.worker.process.CrashRecord;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -67,6 +68,7 @@ final class LeaderSession implements EventSink {
     private final Owner owner;
     private final LogSender logs;
     private final CrashRecord crashRecord;
+    private final PlannerPool planners;
     private final List<InetSocketAddress> addresses;
     private final StandbyConnections connections;
     private final long maxDeclinedInvitationCount;
@@ -86,7 +88,9 @@ final class LeaderSession implements EventSink {
             WorkerLoop loop,
             Transport transport,
             CrashRecord crashRecord,
+            PlannerPool planners,
             Owner owner) {
+        this.planners = planners;
         this.crashRecord = crashRecord;
         this.loop = loop;
         this.owner = owner;
@@ -218,6 +222,10 @@ final class LeaderSession implements EventSink {
             handleInvitation(connection, message);
         } else if (message.hasNotLeader()) {
             followHint(message.getNotLeader().getLeaderAddress());
+        } else if (message.hasPlanningOrder()) {
+            planners.startOrder(connection, message.getPlanningOrder());
+        } else if (message.getCancelledPlanningId() != 0) {
+            planners.cancelOrder(connection, message.getCancelledPlanningId());
         } else if (connection.equals(registeredConnection)) {
             handleLeaderMessage(address, message);
         }
@@ -311,6 +319,7 @@ final class LeaderSession implements EventSink {
         private void handleClose(
                 ControlConnection<WorkerMessage> connection, @Nullable Throwable cause) {
             refusedConnections.remove(connection);
+            planners.cancelOrders(connection);
             boolean isRegistered = connection.equals(registeredConnection);
             if (isRegistered && hasLeader) {
                 LOG.info("Lost the leader: {}", cause == null ? "closed" : cause.toString());

@@ -22,6 +22,7 @@ import io.spotline.worker.job.LeakMonitor;
 import io.spotline.worker.job.SlotPool;
 import io.spotline.worker.job.SpeedMeter;
 import io.spotline.worker.job.TaskServices;
+import io.spotline.worker.planning.PlannerPool;
 import io.spotline.worker.process.Supervisor;
 import io.spotline.worker.shuffle.BroadcastRelay;
 import io.spotline.worker.shuffle.ChunkServer;
@@ -68,6 +69,7 @@ public final class Worker implements AutoCloseable {
     private final Transport controlTransport;
     private final Transport loopTransport;
     private final WorkerLoop loop;
+    private final PlannerPool planners;
     private final LeaderSession session;
     private final PartitionStore partitions;
     private final ShardStore shards;
@@ -105,6 +107,7 @@ public final class Worker implements AutoCloseable {
         controlTransport = new Transport(config.credentials(), "worker-control", 1);
         loopTransport = new Transport(config.credentials(), "worker-loop", 1);
         loop = new WorkerLoop(loopTransport.getEventLoops().next(), this::handleFailure);
+        planners = new PlannerPool(config.launcher(), loop, directory);
         session =
                 new LeaderSession(
                         config,
@@ -112,6 +115,7 @@ public final class Worker implements AutoCloseable {
                         loop,
                         controlTransport,
                         supervisor.getCrashRecord(),
+                        planners,
                         new SessionOwner());
         partitions = new PartitionStore(loop, session, directory, diskBudgetBytes);
         memory = new MemoryPool(config.fetchBudgetBytes());
@@ -344,6 +348,7 @@ public final class Worker implements AutoCloseable {
         // The leader learns of the loss first, and never of the failures that the shutdown causes.
         controlTransport.close();
         loop.postAction(dispatcher::endAllJobs);
+        planners.close();
         server.close();
         loopTransport.close();
         slots.close();
@@ -375,6 +380,7 @@ public final class Worker implements AutoCloseable {
                                                     + ":"
                                                     + config.dataDirectory().toAbsolutePath()))
                             .setPool(config.pool())
+                            .setHasPlanner(config.launcher() != null)
                             .setLaunchMicros(TimeUnit.MICROSECONDS.convert(config.launchDuration()))
                             .setSlotCount(config.slotCount())
                             .setCommandMemoryBytes(config.commandMemoryBytes())

@@ -39,7 +39,8 @@ public record WorkerConfig(
         Compression compression,
         Duration launchDuration,
         @Nullable CloudProvider cloudProvider,
-        URI metadataUri) {
+        URI metadataUri,
+        @Nullable Path launcher) {
 
     /** An allowance for a JVM's code, threads and network buffers. */
     public static final long NATIVE_MEMORY_BYTES = 256 << 20;
@@ -115,6 +116,7 @@ public record WorkerConfig(
         private @Nullable Compression compression;
         private Duration launchDuration = Duration.ZERO;
         private @Nullable CloudProvider cloudProvider;
+        private @Nullable Path launcher;
         private URI metadataUri = URI.create("http://169.254.169.254");
 
         private Builder(
@@ -122,6 +124,12 @@ public record WorkerConfig(
             this.coordinatorAddresses = coordinatorAddresses;
             this.dataDirectory = dataDirectory;
             this.credentials = credentials;
+        }
+
+        /** Sets {@code bin/spotline}. Without it, the worker cannot plan submissions. */
+        public Builder setLauncher(Path launcher) {
+            this.launcher = launcher;
+            return this;
         }
 
         /** Sets the interface of the partition server. The default is loopback. */
@@ -317,7 +325,8 @@ public record WorkerConfig(
                     compression == null ? chooseCompression() : compression,
                     launchDuration,
                     cloudProvider,
-                    metadataUri);
+                    metadataUri,
+                    launcher);
         }
     }
 }

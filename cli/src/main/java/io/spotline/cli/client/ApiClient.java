@@ -19,6 +19,8 @@ import io.spotline.protocol.message.JobList;
 import io.spotline.protocol.message.JobLog;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.PriceChanged;
+import io.spotline.protocol.message.QueryExplanation;
+import io.spotline.protocol.message.QueryResult;
 import io.spotline.protocol.message.Release;
 import io.spotline.protocol.message.RetainedJobList;
 import io.spotline.protocol.message.RevocationStatistics;
@@ -88,6 +90,28 @@ public final class ApiClient implements AutoCloseable {
             }
             throw e;
         }
+    }
+
+    public QueryExplanation explainQuery(SubmitRequest request)
+            throws IOException, InterruptedException {
+        return parseReply(
+                        sendMessage("POST", "/v1/explain", request), QueryExplanation.newBuilder())
+                .build();
+    }
+
+    public QueryResult describeResult(String jobId) throws IOException, InterruptedException {
+        return getMessage(formatJobPath(jobId) + "/result", QueryResult.newBuilder()).build();
+    }
+
+    /** Returns the next bytes of one of the files that {@link #describeResult} lists. */
+    public byte[] readResult(String jobId, int fileIndex, long offset)
+            throws IOException, InterruptedException {
+        String path = formatJobPath(jobId) + "/result/" + fileIndex + "?offset=" + offset;
+        return connection.requestBytes("GET", path, BodyPublishers.noBody());
+    }
+
+    public void deleteResult(String jobId) throws IOException, InterruptedException {
+        connection.sendRequest("DELETE", formatJobPath(jobId) + "/result", BodyPublishers.noBody());
     }
 
     /** A leader of an earlier release reports only the first field that it does not know. */

@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import io.spotline.cli.error.CommandException;
 import io.spotline.cli.error.ExitCode;
 import io.spotline.coordinator.submission.SizeLimits;
+import io.spotline.coordinator.submission.SubmissionPlanner;
 import io.spotline.execution.InvalidJobException;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.plan.DefinitionContext;
@@ -41,13 +42,7 @@ public record JobSubmission(Path jar, SubmitRequest request) {
         }
     }
 
-    /**
-     * Builds the job's graph in this process, and resolves relative paths against the working
-     * directory.
-     *
-     * @param store holds the files that the job's definition loads
-     * @throws CommandException if the jar, the class or the graph is invalid
-     */
+    /** Like the next method, for a request with these fields. */
     public static JobSubmission planJob(
             Path jar,
             String className,
@@ -56,41 +51,69 @@ public record JobSubmission(Path jar, SubmitRequest request) {
             JobOptions options,
             ObjectStore store)
             throws IOException {
+        return planJob(
+                jar,
+                SubmitRequest.newBuilder()
+                        .setClassName(className)
+                        .putAllArguments(arguments)
+                        .setOutputUri(output)
+                        .setOptions(options)
+                        .build(),
+                store);
+    }
+
+    /**
+     * Completes {@code request} with a graph from this process, and resolves relative paths against
+     * the working directory.
+     *
+     * @param store holds the files that the job's definition loads
+     * @throws CommandException if the jar, the class or the graph is invalid
+     */
+    public static JobSubmission planJob(Path jar, SubmitRequest request, ObjectStore store)
+            throws IOException {
         CommandException.checkLimit(
                 "the size of " + jar + " in bytes",
                 jar.toFile().length(),
                 SizeLimits.MAX_JAR_BYTES);
         Path workingDirectory = Path.of("").toAbsolutePath();
+        DefinitionContext.Client context =
+                new DefinitionContext.Client(
+                        request.getArgumentsMap(),
+                        store,
+                        !request.getOptions().getCacheName().isEmpty());
+        return new JobSubmission(
+                jar,
+                request.toBuilder()
+                        .setIdempotencyKey(UUID.randomUUID().toString())
+                        .setName(
+                                request.getName().isEmpty()
+                                        ? SubmissionPlanner.getDefaultName(request.getClassName())
+                                        : request.getName())
+                        .setGraph(planGraph(jar, request.getClassName(), context, workingDirectory))
+                        .setJarSha256(MoreFiles.asByteSource(jar).hash(Hashing.sha256()).toString())
+                        .setOutputUri(
+                                StorageUris.resolveUri(request.getOutputUri(), workingDirectory))
+                        .setRelease(Releases.CURRENT)
+                        .build());
+    }
+
+    /** Runs the job's definition, and returns its graph with absolute globs. */
+    public static StageGraph planGraph(
+            Path jar, String className, DefinitionContext.Client context, Path workingDirectory)
+            throws CommandException {
         StageGraph.Builder graph;
         // Standard output holds only the command's result, whatever Job.define prints.
         PrintStream standardOutput = System.out;
         System.setOut(System.err);
-        try (LoadedJob job =
-                JobLoader.loadJob(
-                        jar,
-                        className,
-                        new DefinitionContext.Client(
-                                arguments, store, !options.getCacheName().isEmpty()))) {
+        try (LoadedJob job = JobLoader.loadJob(jar, className, context)) {
             graph = job.getStageGraph().toBuilder();
         } catch (InvalidJobException e) {
-            throw new CommandException(ExitCode.REFUSED, String.valueOf(e.getMessage()));
+            throw new CommandException(ExitCode.REFUSED, e);
         } finally {
             System.setOut(standardOutput);
         }
         GraphSources.updateSources(graph, source -> resolveGlobs(source, workingDirectory));
-        return new JobSubmission(
-                jar,
-                SubmitRequest.newBuilder()
-                        .setIdempotencyKey(UUID.randomUUID().toString())
-                        .setName(className.replaceFirst(".*[.$]", ""))
-                        .setJarSha256(MoreFiles.asByteSource(jar).hash(Hashing.sha256()).toString())
-                        .setClassName(className)
-                        .putAllArguments(arguments)
-                        .setGraph(graph)
-                        .setOutputUri(StorageUris.resolveUri(output, workingDirectory))
-                        .setOptions(options)
-                        .setRelease(Releases.CURRENT)
-                        .build());
+        return graph.build();
     }
 
     private static Source resolveGlobs(Source source, Path workingDirectory) {

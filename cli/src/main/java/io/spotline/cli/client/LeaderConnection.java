@@ -1,5 +1,7 @@
 package io.spotline.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import io.spotline.cli.error.CommandException;
@@ -60,12 +62,19 @@ final class LeaderConnection implements AutoCloseable {
         waitsForStore = condition;
     }
 
+    /** Like {@link #requestBytes}, for a text. */
+    String sendRequest(String method, String path, BodyPublisher body)
+            throws IOException, InterruptedException {
+        return new String(requestBytes(method, path, body), UTF_8);
+    }
+
     /**
      * Returns the body of the leader's successful reply.
      *
+     * @throws PlanningPendingException if the leader has yet to plan a submission
      * @throws CommandException if the leader refuses, or none answers for {@code retryTimeout}
      */
-    String sendRequest(String method, String path, BodyPublisher body)
+    byte[] requestBytes(String method, String path, BodyPublisher body)
             throws IOException, InterruptedException {
         Map<String, String> errorsByAddress = new TreeMap<>();
         CoordinatorAddress address = lastLeaderAddress;
@@ -74,13 +83,17 @@ final class LeaderConnection implements AutoCloseable {
             CoordinatorAddress nextAddress =
                     addresses.get((addresses.indexOf(address) + 1) % addresses.size());
             try {
-                HttpResponse<String> response = exchangeMessages(address, method, path, body);
+                HttpResponse<byte[]> response = exchangeMessages(address, method, path, body);
                 if (response.statusCode() / 100 == 2) {
                     lastLeaderAddress = address;
                     return response.body();
                 }
                 ApiError error = parseError(response);
                 throwIfPermanent(response.statusCode(), error);
+                if (error.getCode().equals("planning")) {
+                    lastLeaderAddress = address;
+                    throw new PlanningPendingException(error.getMessage());
+                }
                 errorsByAddress.put(address.toString(), error.getMessage());
                 if (error.getCode().equals("store_unreachable") && waitsForStore.getAsBoolean()) {
                     firstFailureNanos = System.nanoTime();
@@ -88,7 +101,7 @@ final class LeaderConnection implements AutoCloseable {
                 if (!error.getLeaderApiAddress().isEmpty()) {
                     nextAddress = CoordinatorAddress.parseAddress(error.getLeaderApiAddress());
                 }
-            } catch (CommandException e) {
+            } catch (CommandException | PlanningPendingException e) {
                 throw e;
             } catch (IOException e) {
                 errorsByAddress.put(address.toString(), describeFailure(e));
@@ -111,11 +124,12 @@ final class LeaderConnection implements AutoCloseable {
      * A submission with a large input takes long, so requests have no timeout. Instead, a probe
      * tells a coordinator that is working from one that is paused or cut off.
      */
-    private HttpResponse<String> exchangeMessages(
+    private HttpResponse<byte[]> exchangeMessages(
             CoordinatorAddress address, String method, String path, BodyPublisher body)
             throws IOException, InterruptedException {
         HttpRequest request = createRequest(address, path).method(method, body).build();
-        Future<HttpResponse<String>> reply = httpClient.sendAsync(request, BodyHandlers.ofString());
+        Future<HttpResponse<byte[]>> reply =
+                httpClient.sendAsync(request, BodyHandlers.ofByteArray());
         try {
             while (true) {
                 try {
@@ -148,10 +162,12 @@ final class LeaderConnection implements AutoCloseable {
                 .header("Authorization", "Bearer " + credentials.getApiToken());
     }
 
-    private static ApiError parseError(HttpResponse<String> response) {
+    private static ApiError parseError(HttpResponse<byte[]> response) {
         ApiError.Builder error = ApiError.newBuilder();
         try {
-            JsonFormat.parser().ignoringUnknownFields().merge(response.body(), error);
+            JsonFormat.parser()
+                    .ignoringUnknownFields()
+                    .merge(new String(response.body(), UTF_8), error);
         } catch (InvalidProtocolBufferException _) {
             error.setMessage("HTTP status " + response.statusCode() + " from " + response.uri());
         }

@@ -52,6 +52,8 @@ public final class SpotlineCommand {
                     SimulateSweepCommand.class,
                     LoadTestCommand.class,
                     CompletionCommand.class,
+                    PlanJarCommand.class,
+                    PlanSqlCommand.class,
                     TrainCommand.class);
 
     private SpotlineCommand() {}

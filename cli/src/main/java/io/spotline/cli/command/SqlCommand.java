@@ -14,6 +14,8 @@ import io.spotline.cli.sql.QueryJob;
 import io.spotline.cli.sql.ResultFormat;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.SqlQuery;
+import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
@@ -21,8 +23,8 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,51 +85,25 @@ final class SqlCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "the options of a temporary cluster, such as --workers, exclude those of a running one");
         }
-        // Connecting takes as long as compiling, and a small query no longer than either.
-        Future<ClusterQuery.Connection> pendingConnection =
-                isTemporary || explains
-                        ? null
-                        : ClusterQuery.startConnecting(connection::createClient);
-        try (ObjectStore store =
-                        isTemporary ? ObjectStores.createDefault() : connection.createStore();
-                QueryJob job =
-                        new QueryJob(readScript(), submissionOptions.parseArguments(), store)) {
-            if (explains) {
-                System.out.print(job.explainPlans());
-                return ExitCode.SUCCESS.getNumber();
-            } else if (job.hasResult() != (output == null)) {
-                throw new IllegalArgumentException(
-                        output == null
-                                ? "COPY requires --output"
-                                : "--output requires COPY (SELECT ...) TO 'name'");
-            }
-            checkSubmitOptions(job, isTemporary);
-            TemporaryRun.ResultPrinter printer =
-                    report -> {
-                        if (!job.hasResult()) {
-                            reportOptions.printResult(report, JobFormats.formatSummary(report));
-                        } else if (report.getState().equals(JobStates.COMPLETED)) {
-                            job.printResult(report.getOutputUri(), format);
-                        }
-                    };
-            return pendingConnection == null
-                    ? temporaryRun.runJob(
-                            planJob(job, job.getDirectory().resolve("output").toString(), store),
-                            waitOptions,
-                            printer)
-                    : runOnCluster(
-                            ClusterQuery.awaitConnection(pendingConnection), job, store, printer);
-        }
-    }
-
-    private void checkSubmitOptions(QueryJob job, boolean isTemporary) {
-        if ((returnsAtOnce || !idempotencyKey.isEmpty()) && (job.hasResult() || isTemporary)) {
+        if ((returnsAtOnce || !idempotencyKey.isEmpty()) && (output == null || isTemporary)) {
             throw new IllegalArgumentException(
-                    "--no-wait and --idempotency-key require COPY and a running cluster");
-        } else if (reportOptions.isJson() && job.hasResult()) {
+                    "--no-wait and --idempotency-key require COPY, --output and a running cluster");
+        } else if (reportOptions.isJson() && output == null) {
             throw new IllegalArgumentException(
                     "--json prints the report of COPY; for the rows of a SELECT, use --format json");
         }
+        SubmitRequest.Builder request = submissionOptions.createRequest();
+        SqlQuery query =
+                SqlQuery.newBuilder()
+                        .setText(readScript())
+                        .setResultFormat("json")
+                        .putAllParameters(request.getArgumentsMap())
+                        .build();
+        // The jar holds the parameters.
+        request.clearArguments().setOutputUri(Objects.requireNonNullElse(output, ""));
+        return isTemporary
+                ? runOnTemporaryCluster(query, request, format)
+                : runOnCluster(query, request, format);
     }
 
     private boolean hasOptionOf(String mixinName) {
@@ -149,50 +125,71 @@ final class SqlCommand implements Callable<Integer> {
         }
     }
 
-    private JobSubmission planJob(QueryJob job, String resultUri, ObjectStore store)
-            throws IOException {
-        return submissionOptions.planJob(
-                job.getJar(),
-                job.getClassName(),
-                Objects.requireNonNullElse(output, resultUri),
-                store);
+    /** Plans in this process, so that an invalid script starts no cluster. */
+    private int runOnTemporaryCluster(
+            SqlQuery query, SubmitRequest.Builder request, ResultFormat format)
+            throws IOException, InterruptedException {
+        try (ObjectStore store = ObjectStores.createDefault();
+                QueryJob job = new QueryJob(query, store, Path.of("").toAbsolutePath())) {
+            if (explains) {
+                System.out.print(job.explainPlans());
+                return ExitCode.SUCCESS.getNumber();
+            } else if (job.getResultColumns().isEmpty() == (output == null)) {
+                throw new IllegalArgumentException(
+                        output == null
+                                ? "COPY requires --output"
+                                : "--output requires COPY (SELECT ...) TO 'name'");
+            } else if (output == null) {
+                request.setOutputUri(job.getDirectory().resolve("output").toString());
+            }
+            return temporaryRun.runJob(
+                    JobSubmission.planJob(
+                            job.getJar(), request.setClassName(job.getClassName()).build(), store),
+                    waitOptions,
+                    report -> {
+                        if (hasRows(report)) {
+                            job.printResult(report.getOutputUri(), format);
+                        }
+                        printSummary(report);
+                    });
+        }
     }
 
-    private int runOnCluster(
-            ClusterQuery.Connection cluster,
-            QueryJob job,
-            ObjectStore store,
-            TemporaryRun.ResultPrinter printer)
+    private int runOnCluster(SqlQuery query, SubmitRequest.Builder request, ResultFormat format)
             throws IOException, InterruptedException {
-        try (ApiClient client = cluster.client()) {
-            if (job.hasResult()) {
-                try (ClusterQuery query = new ClusterQuery(cluster, store)) {
-                    JobReport report = query.submitJob(planJob(job, query.getResultUri(), store));
-                    return awaitJob(client, report, query::recordReport, printer);
-                }
+        request.setSql(query)
+                .setWorkingDirectory(Path.of("").toAbsolutePath().toString())
+                .setIdempotencyKey(
+                        idempotencyKey.isEmpty() ? UUID.randomUUID().toString() : idempotencyKey);
+        try (ApiClient client = connection.createClient();
+                ClusterQuery clusterQuery =
+                        new ClusterQuery(client, request.build(), waitOptions.getTimeout())) {
+            if (explains) {
+                System.out.print(clusterQuery.explainPlans());
+                return ExitCode.SUCCESS.getNumber();
             }
-            JobSubmission submission = planJob(job, "", store);
-            if (!idempotencyKey.isEmpty()) {
-                submission = submission.withIdempotencyKey(idempotencyKey);
-            }
-            JobReport report = submission.submitJob(client);
+            JobReport report = clusterQuery.submitJob();
             if (returnsAtOnce) {
                 reportOptions.printResult(report, report.getJobId() + "\n");
                 return ExitCode.SUCCESS.getNumber();
             }
-            return awaitJob(client, report, _ -> {}, printer);
+            System.err.print(ResumeFormats.formatReuse(report));
+            report = waitOptions.awaitJob(client, report.getJobId(), clusterQuery::recordReport);
+            if (hasRows(report)) {
+                clusterQuery.printResult(report.getJobId(), format);
+            }
+            printSummary(report);
+            return WaitOptions.getExitCode(report).getNumber();
         }
     }
 
-    private int awaitJob(
-            ApiClient client,
-            JobReport submitted,
-            ApiClient.ReportListener listener,
-            TemporaryRun.ResultPrinter printer)
-            throws IOException, InterruptedException {
-        System.err.print(ResumeFormats.formatReuse(submitted));
-        JobReport report = waitOptions.awaitJob(client, submitted.getJobId(), listener);
-        printer.printResult(report);
-        return WaitOptions.getExitCode(report).getNumber();
+    private boolean hasRows(JobReport report) {
+        return output == null && report.getState().equals(JobStates.COMPLETED);
+    }
+
+    private void printSummary(JobReport report) throws IOException {
+        if (output != null) {
+            reportOptions.printResult(report, JobFormats.formatSummary(report));
+        }
     }
 }

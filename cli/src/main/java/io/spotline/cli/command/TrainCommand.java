@@ -7,6 +7,9 @@ import io.spotline.coordinator.Coordinator;
 import io.spotline.coordinator.CoordinatorConfig;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.FreePorts;
+import io.spotline.protocol.message.PlanningOrder;
+import io.spotline.protocol.message.PlanningReply;
+import io.spotline.protocol.message.SqlQuery;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.storage.s3.S3Config;
 import io.spotline.testbed.store.StoreConfig;
@@ -14,6 +17,7 @@ import io.spotline.testbed.store.StoreServer;
 import io.spotline.worker.Worker;
 import io.spotline.worker.WorkerConfig;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
@@ -36,7 +40,7 @@ import picocli.CommandLine.Parameters;
  * The training run of the ahead-of-time caches. This JVM runs a whole cluster, so that it loads the
  * classes of every command; the services end with it. One more worker is a process of its own, and
  * writes {@code worker.aot} to the directory after this JVM has stopped it. A SQL client writes
- * {@code sql.aot}.
+ * {@code sql.aot}, and a planner {@code plan-sql.aot}.
  */
 @Command(name = "train", hidden = true)
 final class TrainCommand implements Callable<Integer> {
@@ -85,11 +89,10 @@ final class TrainCommand implements Callable<Integer> {
         Process worker = startRecordingWorker(storeEnvironment);
         try {
             Process sqlClient = startSqlClients(storeEnvironment);
+            Process planner = startRecordingPlanner(storeEnvironment);
             runJobs();
-            if (sqlClient.waitFor() != 0) {
-                throw new CommandException(
-                        ExitCode.ERROR, "'sql' exited with code " + sqlClient.exitValue());
-            }
+            checkExitCode("sql", sqlClient.waitFor());
+            checkExitCode("plan-sql", planner.waitFor());
         } finally {
             worker.toHandle().destroy();
         }
@@ -155,20 +158,54 @@ final class TrainCommand implements Callable<Integer> {
                 storeEnvironment, "-XX:AOTCacheOutput=sql.aot", "sql", "-c", SQL_QUERY);
     }
 
+    private Process startRecordingPlanner(Map<String, String> storeEnvironment) throws IOException {
+        Process planner =
+                createLauncher(
+                                storeEnvironment,
+                                "-XX:AOTCacheOutput=plan-sql.aot",
+                                List.of("plan-sql"))
+                        .redirectInput(ProcessBuilder.Redirect.PIPE)
+                        .redirectOutput(ProcessBuilder.Redirect.PIPE)
+                        .start();
+        try (OutputStream orders = planner.getOutputStream()) {
+            for (String format : List.of("json", "parquet")) {
+                PlanningOrder.newBuilder()
+                        .setSql(SqlQuery.newBuilder().setText(SQL_QUERY).setResultFormat(format))
+                        .setWorkingDirectory(directory.toAbsolutePath().toString())
+                        .build()
+                        .writeDelimitedTo(orders);
+                orders.flush();
+                PlanningReply reply = PlanningReply.parseDelimitedFrom(planner.getInputStream());
+                if (reply == null || reply.hasError()) {
+                    throw new CommandException(ExitCode.ERROR, "'plan-sql' replied " + reply);
+                }
+            }
+        }
+        return planner;
+    }
+
     private Process startLauncher(
             Map<String, String> storeEnvironment, String jvmOptions, String... arguments)
             throws IOException {
+        return createLauncher(
+                        storeEnvironment,
+                        jvmOptions,
+                        Stream.concat(Stream.of(arguments), connectionArguments.stream()).toList())
+                .start();
+    }
+
+    private ProcessBuilder createLauncher(
+            Map<String, String> storeEnvironment, String jvmOptions, List<String> arguments) {
         List<String> command = new ArrayList<>(List.of("timeout", "--foreground", "--signal=KILL"));
         command.addAll(List.of(PROCESS_TIMEOUT_SECONDS, Installation.getLauncher().toString()));
-        command.addAll(List.of(arguments));
-        command.addAll(connectionArguments);
+        command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
         Map<String, String> environment = builder.inheritIO().environment();
         environment.keySet().removeIf(name -> name.startsWith("AWS_"));
         environment.putAll(storeEnvironment);
         environment.put("SPOTLINE_AOT", "off");
         environment.put("SPOTLINE_JVM_OPTIONS", jvmOptions);
-        return builder.start();
+        return builder;
     }
 
     /** Returns the environment variables that select the store. */
@@ -263,10 +300,13 @@ final class TrainCommand implements Callable<Integer> {
         String[] allArguments =
                 Stream.concat(Stream.of(arguments), connectionArguments.stream())
                         .toArray(String[]::new);
-        int exitCode = CommandLines.createCommandLine().execute(allArguments);
+        checkExitCode(arguments[0], CommandLines.createCommandLine().execute(allArguments));
+    }
+
+    private static void checkExitCode(String command, int exitCode) throws CommandException {
         if (exitCode != ExitCode.SUCCESS.getNumber()) {
             throw new CommandException(
-                    ExitCode.ERROR, "'" + arguments[0] + "' exited with code " + exitCode);
+                    ExitCode.ERROR, "'" + command + "' exited with code " + exitCode);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.spotline.cli.command;
 
+import io.spotline.cli.cluster.Installation;
 import io.spotline.cli.cluster.LogRotation;
 import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.Converters;
@@ -212,7 +213,8 @@ final class WorkerCommand implements Callable<Integer> {
         Optional.ofNullable(peerTimeout).ifPresent(builder::setPeerTimeout);
         Optional.ofNullable(slowPeerTimeout).ifPresent(builder::setSlowPeerTimeout);
         Optional.ofNullable(compression).ifPresent(builder::setCompression);
-        return builder.setCloudProvider(cloudProvider)
+        return builder.setLauncher(Installation.getLauncher())
+                .setCloudProvider(cloudProvider)
                 .setLaunchDuration(
                         Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()))
                 .setLoopbackTlsEnabled(isLoopbackTlsEnabled)

@@ -13,6 +13,11 @@ public final class CommandException extends IOException {
         this.exitCode = exitCode;
     }
 
+    public CommandException(ExitCode exitCode, Exception cause) {
+        super(cause.getMessage(), cause);
+        this.exitCode = exitCode;
+    }
+
     public ExitCode getExitCode() {
         return exitCode;
     }

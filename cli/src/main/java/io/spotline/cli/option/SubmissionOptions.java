@@ -2,6 +2,7 @@ package io.spotline.cli.option;
 
 import io.spotline.cli.client.JobSubmission;
 import io.spotline.protocol.message.JobOptions;
+import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ public final class SubmissionOptions {
     private List<String> arguments = new ArrayList<>();
 
     @Option(names = "--name", description = "The job's name. Default: the class name.")
-    private @Nullable String name;
+    private String name = "";
 
     @Option(
             names = "--min-workers",
@@ -69,7 +70,7 @@ public final class SubmissionOptions {
     @Mixin private JobLimitOptions limitOptions = new JobLimitOptions();
     @Mixin private RetentionOptions retentionOptions = new RetentionOptions();
 
-    public Map<String, String> parseArguments() {
+    private Map<String, String> parseArguments() {
         Map<String, String> allArguments = new LinkedHashMap<>();
         for (String argument : arguments) {
             String[] keyAndValue = argument.split("=", 2);
@@ -88,6 +89,12 @@ public final class SubmissionOptions {
     /** Plans the job, whose definition loads its files from {@code store}. */
     public JobSubmission planJob(Path jar, String className, String output, ObjectStore store)
             throws IOException {
+        return JobSubmission.planJob(
+                jar, createRequest().setClassName(className).setOutputUri(output).build(), store);
+    }
+
+    /** Returns a request with only these options. */
+    public SubmitRequest.Builder createRequest() {
         JobOptions options =
                 retentionOptions
                         .addOptions(limitOptions.createJobOptions())
@@ -98,10 +105,11 @@ public final class SubmissionOptions {
                         .setIdleTimeoutSeconds(convertTimeout("--idle-timeout", idleTimeout))
                         .setRecordTimeoutSeconds(convertTimeout("--record-timeout", recordTimeout))
                         .build();
-        JobSubmission submission =
-                JobSubmission.planJob(jar, className, parseArguments(), output, options, store)
-                        .withVerifyDeterminism(verifiesDeterminism);
-        return name == null ? submission : submission.withName(name);
+        return SubmitRequest.newBuilder()
+                .setName(name)
+                .putAllArguments(parseArguments())
+                .setOptions(options)
+                .setVerifyDeterminism(verifiesDeterminism);
     }
 
     /** Returns seconds, or 0 for the default. */

@@ -1,83 +1,79 @@
 package io.spotline.cli.sql;
 
-import com.google.common.base.Throwables;
+import com.google.common.io.ByteSource;
 import io.spotline.cli.client.ApiClient;
-import io.spotline.cli.client.JobSubmission;
+import io.spotline.cli.client.PlanningPendingException;
+import io.spotline.cli.error.CommandException;
+import io.spotline.cli.error.ExitCode;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.storage.object.ObjectStore;
+import io.spotline.protocol.message.QueryResult;
+import io.spotline.protocol.message.SubmitRequest;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.UUID;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A SELECT on a running cluster. Only this process can read its rows, so closing it, or a signal,
- * cancels the job and deletes them.
+ * A script that a running cluster plans. Nobody else awaits the rows of a SELECT, so closing it, or
+ * a signal, cancels its job and deletes them.
  */
 public final class ClusterQuery implements AutoCloseable {
     private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    @FunctionalInterface
+    private interface PlanningCall<T> {
+        T sendRequest() throws IOException, InterruptedException;
+    }
 
     private final ApiClient client;
-    private final ObjectStore store;
-    private final String resultUri;
+    private final SubmitRequest request;
+    private final @Nullable Duration timeout;
+    private final long startNanos = System.nanoTime();
     private @Nullable JobReport report;
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
-    /** A client, and the store of its cluster. */
-    public record Connection(ApiClient client, String storeUri) {}
-
-    public ClusterQuery(Connection connection, ObjectStore store) {
-        client = connection.client;
-        this.store = store;
-        // The workers can write there, whichever machine they are on.
-        resultUri = connection.storeUri.replaceFirst("/?$", "/query-results/") + UUID.randomUUID();
+    /** {@code timeout} limits the wait for the planning. */
+    public ClusterQuery(ApiClient client, SubmitRequest request, @Nullable Duration timeout) {
+        this.client = client;
+        this.request = request;
+        this.timeout = timeout;
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-        // The first request to a store is slow. Reading the result reports any failure.
-        var _ = startTask(() -> store.findObject(resultUri));
     }
 
-    public static Future<Connection> startConnecting(Callable<ApiClient> createClient) {
-        return startTask(
-                () -> {
-                    ApiClient client = createClient.call();
-                    return new Connection(client, client.getClusterStatus().getStoreUri());
-                });
+    public String explainPlans() throws IOException, InterruptedException {
+        return awaitPlanning(() -> client.explainQuery(request)).getPlan();
     }
 
-    public static Connection awaitConnection(Future<Connection> connection)
-            throws IOException, InterruptedException {
-        try {
-            return connection.get();
-        } catch (ExecutionException exception) {
-            Throwable cause = Objects.requireNonNull(exception.getCause());
-            Throwables.throwIfUnchecked(cause);
-            throw cause instanceof IOException failure ? failure : new IOException(cause);
-        }
+    public JobReport submitJob() throws IOException, InterruptedException {
+        return awaitPlanning(this::sendSubmission);
     }
 
-    private static <T> Future<T> startTask(Callable<T> action) {
-        FutureTask<T> task = new FutureTask<>(action);
-        Thread.ofPlatform().daemon().start(task);
-        return task;
-    }
-
-    public String getResultUri() {
-        return resultUri;
-    }
-
-    public synchronized JobReport submitJob(JobSubmission submission)
-            throws IOException, InterruptedException {
+    /** The lock makes {@link #close} wait for a request that can still create the job. */
+    private synchronized JobReport sendSubmission() throws IOException, InterruptedException {
         if (isClosed) {
             throw new InterruptedException("the process is shutting down");
         }
-        report = submission.submitJob(client);
+        report = client.submitJob(request);
         return report;
+    }
+
+    private <T> T awaitPlanning(PlanningCall<T> call) throws IOException, InterruptedException {
+        for (String lastReason = ""; ; Thread.sleep(RETRY_DELAY)) {
+            try {
+                return call.sendRequest();
+            } catch (PlanningPendingException exception) {
+                String reason = String.valueOf(exception.getMessage());
+                if (timeout != null && System.nanoTime() - startNanos > timeout.toNanos()) {
+                    throw new CommandException(ExitCode.TIMEOUT, "--timeout expired; " + reason);
+                } else if (!reason.equals(lastReason)) {
+                    System.err.println("waiting: " + reason);
+                }
+                lastReason = reason;
+            }
+        }
     }
 
     /** Saves {@link #close} the cancellation of a job that has ended. */
@@ -85,11 +81,29 @@ public final class ClusterQuery implements AutoCloseable {
         report = latestReport;
     }
 
+    public void printResult(String jobId, ResultFormat format)
+            throws IOException, InterruptedException {
+        QueryResult result = client.describeResult(jobId);
+        List<ByteSource> files =
+                IntStream.range(0, result.getFileLengthsCount())
+                        .<ByteSource>mapToObj(
+                                index ->
+                                        new ResultFile(
+                                                client, jobId, index, result.getFileLengths(index)))
+                        .toList();
+        RowPrinter.printRows(result.getColumnsList(), ByteSource.concat(files), format);
+    }
+
     /** Returns after {@link #CANCELLATION_TIMEOUT} even if the cluster does not reply. */
     @Override
     public void close() {
+        isClosed = true;
         try {
-            if (!Thread.ofPlatform().daemon().start(this::discardJob).join(CANCELLATION_TIMEOUT)) {
+            if (request.getOutputUri().isEmpty()
+                    && !Thread.ofPlatform()
+                            .daemon()
+                            .start(this::discardJob)
+                            .join(CANCELLATION_TIMEOUT)) {
                 printWarning("no reply within " + CANCELLATION_TIMEOUT.toSeconds() + " s");
             }
         } catch (InterruptedException _) {
@@ -98,28 +112,24 @@ public final class ClusterQuery implements AutoCloseable {
     }
 
     private synchronized void discardJob() {
-        JobReport lastReport = isClosed ? null : report;
-        isClosed = true;
+        JobReport lastReport = report;
+        report = null;
         if (lastReport == null) {
             return;
         }
         try {
             if (!JobStates.isTerminal(lastReport.getState())) {
                 client.cancelJob(lastReport.getJobId());
-                client.awaitJob(lastReport.getJobId(), null, _ -> {});
                 System.err.println("spotline: cancelled job " + lastReport.getJobId());
             }
-            store.deletePrefix(resultUri);
+            client.deleteResult(lastReport.getJobId());
         } catch (IOException | InterruptedException exception) {
             printWarning(String.valueOf(exception.getMessage()));
         }
     }
 
-    private void printWarning(String cause) {
+    private static void printWarning(String cause) {
         System.err.println(
-                "spotline: the query may still run, or leave its rows in "
-                        + resultUri
-                        + ": "
-                        + cause);
+                "spotline: the query may still run, or keep its rows for a day: " + cause);
     }
 }

@@ -1,56 +1,74 @@
 package io.spotline.cli.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.gson.JsonElement;
-import com.google.gson.JsonParser;
 import io.spotline.cli.error.CommandException;
 import io.spotline.cli.error.ExitCode;
+import io.spotline.protocol.message.ResultColumn;
+import io.spotline.protocol.message.SqlQuery;
 import io.spotline.sql.CompiledScript;
 import io.spotline.sql.bind.QueryText;
 import io.spotline.sql.parse.SqlException;
-import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.ResultEncoding;
 import io.spotline.storage.input.Globs;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
-import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStreamReader;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** A compiled script, with its jar in a temporary directory. */
 public final class QueryJob implements Closeable {
-    // A table's columns are aligned within this many rows.
-    private static final int BATCH_ROW_COUNT = 10_000;
-
     private final CompiledScript script;
     private final ObjectStore store;
     private final Path directory;
 
-    public QueryJob(String text, Map<String, String> parameters, ObjectStore store)
-            throws IOException {
+    /** {@code query} has a result format. */
+    public QueryJob(SqlQuery query, ObjectStore store, Path workingDirectory) throws IOException {
         this.store = store;
+        List<QueryText> views = new ArrayList<>();
+        for (SqlQuery view : query.getViewsList()) {
+            views.add(convertQuery(view, views));
+        }
+        ResultEncoding encoding =
+                ResultEncoding.valueOf(query.getResultFormat().toUpperCase(Locale.ROOT));
         try {
             script =
                     CompiledScript.compileScript(
-                            new QueryText(text, parameters),
-                            new CompiledScript.Environment(
-                                    store, Path.of(""), ResultEncoding.JSON));
+                            convertQuery(query, views),
+                            new CompiledScript.Environment(store, workingDirectory, encoding));
         } catch (SqlException | QueryException exception) {
-            throw new CommandException(ExitCode.REFUSED, String.valueOf(exception.getMessage()));
+            throw new CommandException(ExitCode.REFUSED, exception);
         }
         directory = Files.createTempDirectory("spotline-sql-");
         Files.write(getJar(), script.getJar());
+    }
+
+    private static QueryText convertQuery(SqlQuery query, List<QueryText> earlierViews)
+            throws CommandException {
+        Map<String, QueryText> tables = new LinkedHashMap<>();
+        for (Map.Entry<String, Integer> table : new TreeMap<>(query.getTablesMap()).entrySet()) {
+            if (table.getValue() < 0 || table.getValue() >= earlierViews.size()) {
+                throw new CommandException(
+                        ExitCode.REFUSED,
+                        "the table %s refers to views[%d], but only %d views precede its query"
+                                .formatted(table.getKey(), table.getValue(), earlierViews.size()));
+            }
+            tables.put(table.getKey(), earlierViews.get(table.getValue()));
+        }
+        return new QueryText(
+                query.getText(), query.getParametersMap(), query.getParameterTypesMap(), tables);
     }
 
     public Path getDirectory() {
@@ -65,40 +83,38 @@ public final class QueryJob implements Closeable {
         return CompiledScript.JOB_CLASS_NAME;
     }
 
-    /** Returns whether the script has a SELECT, rather than COPY statements. */
-    public boolean hasResult() {
-        return !script.getResultColumns().isEmpty();
+    /** Returns none if the script has COPY statements instead of a SELECT. */
+    public List<ResultColumn> getResultColumns() {
+        return script.getResultColumns().stream()
+                .map(
+                        column ->
+                                ResultColumn.newBuilder()
+                                        .setName(column.getName())
+                                        .setType(column.type().toString())
+                                        .build())
+                .toList();
     }
 
     public String explainPlans() {
         return script.explainPlans();
     }
 
-    /** Stops early if standard output is closed. */
+    /** Prints the rows in the job's output. */
     public void printResult(String outputUri, ResultFormat format) throws IOException {
-        List<String> names = script.getResultColumns().stream().map(Column::getName).toList();
-        List<List<JsonElement>> rows = new ArrayList<>();
-        boolean isFirstBatch = true;
+        List<ByteSource> files = new ArrayList<>();
         for (ObjectInfo part :
                 Globs.expandGlob(
                         store,
                         StorageUris.escapeGlob(outputUri) + "/" + CompiledScript.RESULT_NAME)) {
-            try (var lines =
-                    new BufferedReader(new InputStreamReader(store.openObject(part, 0), UTF_8))) {
-                for (String line; (line = lines.readLine()) != null; ) {
-                    rows.add(JsonParser.parseString(line).getAsJsonArray().asList());
-                    if (rows.size() == BATCH_ROW_COUNT) {
-                        System.out.print(format.formatRows(names, rows, isFirstBatch));
-                        if (System.out.checkError()) {
-                            return;
+            files.add(
+                    new ByteSource() {
+                        @Override
+                        public InputStream openStream() throws IOException {
+                            return store.openObject(part, 0);
                         }
-                        rows.clear();
-                        isFirstBatch = false;
-                    }
-                }
-            }
+                    });
         }
-        System.out.print(format.formatRows(names, rows, isFirstBatch));
+        RowPrinter.printRows(getResultColumns(), ByteSource.concat(files), format);
     }
 
     @Override

@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees old decision log entries, jars, task logs and cache entries. What it selects stays unused
- * under any later leader.
+ * Frees old decision log entries, jars, task logs, query results and cache entries. What it selects
+ * stays unused under any later leader.
  */
 public final class GarbageCollector {
     private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
@@ -45,6 +45,7 @@ public final class GarbageCollector {
                 leader.getDecisions().awaitLogged(leader.getState().getPosition().getSequence());
                 jars.deleteJarsBefore(generation);
                 deleteExpiredTaskLogs(leader);
+                QueryResults.deleteExpiredResults(leader, context);
                 caches.collectCaches();
             } catch (IOException e) {
                 LOG.warn("cannot free old objects in the store: {}", e.toString());

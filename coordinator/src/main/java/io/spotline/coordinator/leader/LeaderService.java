@@ -1,8 +1,11 @@
 package io.spotline.coordinator.leader;
 
+import io.spotline.coordinator.catalog.QueryResults;
 import io.spotline.coordinator.catalog.RetentionService;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.coordinator.planning.PlanningRequest;
+import io.spotline.coordinator.planning.PlanningService;
 import io.spotline.coordinator.publication.OutputFinder;
 import io.spotline.coordinator.publication.OutputService;
 import io.spotline.coordinator.submission.AccessProbes;
@@ -30,6 +33,8 @@ import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.OutputFileList;
 import io.spotline.protocol.message.PriceChanged;
+import io.spotline.protocol.message.QueryExplanation;
+import io.spotline.protocol.message.QueryResult;
 import io.spotline.protocol.message.RecordOutcome;
 import io.spotline.protocol.message.RetainedJobList;
 import io.spotline.protocol.message.RevocationStatistics;
@@ -43,6 +48,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 
 /**
  * The operations of the REST API. Every result is confirmed by a Raft commit, so a deposed leader
@@ -59,8 +65,17 @@ public final class LeaderService {
     private final RecordAppender appender;
     private final JobReporter reporter;
     private final OutputService outputs;
+    private final PlanningService plannings;
+    private final QueryResults results;
 
-    LeaderService(Leader leader, LeaderContext context) {
+    @FunctionalInterface
+    private interface SubmissionFactory {
+        JobSubmitted createSubmission() throws IOException, InterruptedException;
+    }
+
+    LeaderService(Leader leader, LeaderContext context, PlanningService plannings) {
+        this.plannings = plannings;
+        results = new QueryResults(context.store());
         this.leader = leader;
         this.context = context;
         state = leader.getState();
@@ -78,29 +93,58 @@ public final class LeaderService {
     /** Returns once the submission is in the decision log. */
     public JobReport submitJob(SubmitRequest request) throws IOException, InterruptedException {
         long jobId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-        JobSubmitted submission =
-                context.planner().createSubmission(PackedBranches.unpackBranches(request), jobId);
+        String key = request.getIdempotencyKey();
+        if (request.hasGraph() && !request.hasSql()) {
+            JobSubmitted submission =
+                    context.planner()
+                            .createSubmission(PackedBranches.unpackBranches(request), jobId);
+            return submitOnce(
+                    key,
+                    jobId,
+                    () -> submission,
+                    existing -> hasSameDefinition(existing, submission));
+        }
+        PlanningRequest planning = new PlanningRequest(request);
+        return submitOnce(
+                key,
+                jobId,
+                () -> plannings.planSubmission(planning, jobId),
+                existing -> existing.getRequestDigest().equals(planning.getDigest()));
+    }
+
+    /** Returns the job that has {@code key}, or else commits a new one with {@code newJobId}. */
+    private JobReport submitOnce(
+            String key,
+            long newJobId,
+            SubmissionFactory factory,
+            Predicate<JobSubmitted> isSameSubmission)
+            throws IOException, InterruptedException {
+        long jobId = newJobId;
         awaitRestoredState();
         context.planner().getJars().beginRequest();
         try {
-            if (state.findJobByIdempotencyKey(request.getIdempotencyKey()).isEmpty()) {
-                commitSubmission(submission);
+            if (state.findJobByIdempotencyKey(key).isEmpty()) {
+                commitSubmission(factory.createSubmission());
             }
         } catch (RequestRefusedException e) {
             // A concurrent request with the same key may have reserved or published the output.
             appender.confirmLeadership();
-            if (state.findJobByIdempotencyKey(request.getIdempotencyKey()).isEmpty()) {
+            if (state.findJobByIdempotencyKey(key).isEmpty()) {
                 throw e;
             }
         } finally {
             context.planner().getJars().endRequest();
         }
-        Optional<JobMetadata> keyOwner = state.findJobByIdempotencyKey(request.getIdempotencyKey());
+        Optional<JobMetadata> keyOwner = state.findJobByIdempotencyKey(key);
         if (keyOwner.isPresent() && keyOwner.get().getJobId() != jobId) {
             appender.confirmLeadership();
             awaitDecision();
-            checkSameSubmission(keyOwner.get(), submission);
             jobId = keyOwner.get().getJobId();
+            if (!isSameSubmission.test(keyOwner.get().getSubmission().getJobSubmitted())) {
+                throw ErrorCode.IDEMPOTENCY_CONFLICT.createException(
+                        "idempotency_key=%s belongs to job %s, which has another name, jar, class, query, arguments or output"
+                                .formatted(key, Identifiers.formatId(jobId)));
+            }
         } else {
             awaitDecision();
         }
@@ -172,23 +216,36 @@ public final class LeaderService {
                         .formatted(outputUri, owner));
     }
 
-    private static void checkSameSubmission(JobMetadata existing, JobSubmitted repeated)
-            throws RequestRefusedException {
+    private static boolean hasSameDefinition(JobSubmitted existing, JobSubmitted repeated) {
         JobDefinition expected = existing.getDefinition();
-        JobDefinition actual =
-                repeated.getDefinition().toBuilder()
-                        .setJobId(expected.getJobId())
-                        .setJarUri(expected.getJarUri())
-                        .setCheckpointUri(expected.getCheckpointUri())
-                        .setRetainsNothing(expected.getRetainsNothing())
-                        .build();
-        if (!actual.equals(expected)) {
-            throw ErrorCode.IDEMPOTENCY_CONFLICT.createException(
-                    "idempotency_key=%s belongs to job %s, which has another name, jar, class, arguments or output"
-                            .formatted(
-                                    repeated.getIdempotencyKey(),
-                                    Identifiers.formatId(expected.getJobId())));
-        }
+        return repeated.getDefinition().toBuilder()
+                .setJobId(expected.getJobId())
+                .setJarUri(expected.getJarUri())
+                .setCheckpointUri(expected.getCheckpointUri())
+                .setRetainsNothing(expected.getRetainsNothing())
+                .build()
+                .equals(expected);
+    }
+
+    public QueryExplanation explainQuery(SubmitRequest request)
+            throws IOException, InterruptedException {
+        return plannings.explainQuery(new PlanningRequest(request));
+    }
+
+    public QueryResult describeResult(long jobId) throws IOException, InterruptedException {
+        JobReport report = getJob(jobId);
+        return results.describeResult(reporter.getJob(jobId), report);
+    }
+
+    public byte[] readResult(long jobId, int fileIndex, long offset)
+            throws IOException, InterruptedException {
+        JobReport report = getJob(jobId);
+        return results.readRange(reporter.getJob(jobId), report, fileIndex, offset);
+    }
+
+    public void deleteResult(long jobId) throws IOException, InterruptedException {
+        JobReport report = getJob(jobId);
+        results.deleteResult(reporter.getJob(jobId), report);
     }
 
     /**

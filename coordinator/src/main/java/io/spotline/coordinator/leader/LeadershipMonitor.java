@@ -1,6 +1,7 @@
 package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.metadata.UnusableStateException;
+import io.spotline.coordinator.planning.PlanningService;
 import io.spotline.coordinator.replication.MemberSupervisor;
 import io.spotline.coordinator.replication.NotLeaderException;
 import io.spotline.coordinator.replication.RaftMember;
@@ -79,7 +80,10 @@ public final class LeadershipMonitor {
             leader.start();
             leader.startTask(() -> InputHasher.runHashing(leader.getState(), context));
             leader.startTask(() -> supervisor.runLeaseRenewals(member.getGroup()));
-            service = new LeaderService(leader, context);
+            PlanningService plannings =
+                    new PlanningService(leader, context, workerEndpoint.getPlanningWorkers());
+            leader.startVirtualTask(plannings::runExpiry);
+            service = new LeaderService(leader, context, plannings);
             while (!isStopRequested
                     && failure.get() == null
                     && member.findLeaderTerm().equals(term)) {

@@ -1,5 +1,6 @@
 package io.spotline.coordinator.leader;
 
+import io.spotline.coordinator.planning.PlanningWorkers;
 import io.spotline.coordinator.tenure.TaskLogWriter;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.Identifiers;
@@ -44,6 +45,7 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
     private final Map<ControlConnection<LeaderMessage>, Long> standbyWorkerIdsByConnection =
             new LinkedHashMap<>();
     private final SequencedSet<Long> exitedWorkerIds = new LinkedHashSet<>();
+    private final PlanningWorkers planningWorkers = new PlanningWorkers();
     private final PeerReleases releases;
     private @Nullable SchedulerLoop currentLoop;
     private volatile BiConsumer<ControlConnection<LeaderMessage>, LogBatch> logHandler =
@@ -53,6 +55,10 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
             Supplier<Optional<CoordinatorAddress>> leaderAddressSupplier, PeerReleases releases) {
         this.releases = releases;
         this.leaderAddressSupplier = leaderAddressSupplier;
+    }
+
+    PlanningWorkers getPlanningWorkers() {
+        return planningWorkers;
     }
 
     void setTaskLogWriter(TaskLogWriter writer) {
@@ -72,6 +78,7 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
     synchronized void setLoop(@Nullable SchedulerLoop loop) {
         currentLoop = loop;
         sessions.keySet().forEach(ControlConnection::close);
+        sessions.keySet().forEach(planningWorkers::removeWorker);
         sessions.clear();
         if (loop != null) {
             exitedWorkerIds.forEach(loop::postStandbyLoss);
@@ -100,6 +107,8 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
         session.loop().postResponse(session.workerId());
         if (message.hasLogBatch()) {
             logHandler.accept(connection, message.getLogBatch());
+        } else if (message.hasPlanningReply()) {
+            planningWorkers.handleReply(connection, message.getPlanningReply());
         } else if (message.getReport().getEventsCount() > 0) {
             session.loop().postReport(connection, session.workerId(), message.getReport());
         }
@@ -187,12 +196,14 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
             connection.sendMessage(LeaderMessage.getDefaultInstance());
             sessions.put(connection, new Session(currentLoop, workerId));
             currentLoop.postRegistration(connection, registration);
+            planningWorkers.addWorker(connection, registration);
         }
     }
 
     @Override
     public void onClosed(ControlConnection<LeaderMessage> connection, @Nullable Throwable cause) {
         releases.removeConnection(connection);
+        planningWorkers.removeWorker(connection);
         Session session = sessions.remove(connection);
         if (session == null) {
             removeStandby(connection, cause);

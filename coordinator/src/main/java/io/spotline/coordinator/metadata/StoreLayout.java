@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 public record StoreLayout(String storeUri) {
     private static final Pattern OWN_PATH =
             Pattern.compile(
-                    "(checkpoints|task-logs)/[0-9a-f]{16}/.*|jars/\\d+/([0-9a-f]{64}\\.jar)?"
+                    "(checkpoints|task-logs|query-results)/[0-9a-f]{16}/.*|jars/\\d+/([0-9a-f]{64}\\.jar)?"
                             + "|caches/"
                             + CacheEntries.NAME_REGEX
                             + "/(\\d+/(index|(entries|data|uses|dependencies)/(?s:.*))?)?"
@@ -73,6 +73,15 @@ public record StoreLayout(String storeUri) {
         return getUri(CacheEntries.DIRECTORY_NAME + "/");
     }
 
+    public String getResultsUri() {
+        return getUri("query-results/");
+    }
+
+    /** Returns the output of a SELECT. */
+    public String getResultUri(long jobId) {
+        return getResultsUri() + Identifiers.formatId(jobId);
+    }
+
     public String getTaskLogsUri() {
         return getUri("task-logs/");
     }
@@ -97,6 +106,7 @@ public record StoreLayout(String storeUri) {
                         CacheEntries.DIRECTORY_NAME,
                         "checkpoints",
                         "task-logs",
+                        "query-results",
                         "jars",
                         "decisions",
                         "groups")

@@ -29,6 +29,7 @@ final class ApiRequest {
     static final String SINCE_PARAMETER = "since_epoch_seconds";
     static final String WAIT_PARAMETER = "wait_seconds";
     private static final int MAX_WAIT_SECONDS = 600;
+    private static final String INDEX_REGEX = "\\d{1,9}";
 
     private final URI uri;
     private final long bodyLength;
@@ -69,6 +70,19 @@ final class ApiRequest {
         }
     }
 
+    int getPathIndex(String name) throws RequestRefusedException {
+        String text = getPathParameter(name);
+        if (!text.matches(INDEX_REGEX)) {
+            throw ErrorCode.NOT_FOUND.createException(name + "=" + text + " is no index");
+        }
+        return Integer.parseInt(text);
+    }
+
+    /** Returns 0 if {@code parameter} is absent. */
+    long getOffset(String parameter) throws RequestRefusedException {
+        return findQueryValue(parameter, "\\d{1,18}", "BYTES").map(Long::parseLong).orElse(0L);
+    }
+
     Duration getWaitTime() throws RequestRefusedException {
         return Duration.ofMillis(
                 (long) (Math.min(getSeconds(WAIT_PARAMETER), MAX_WAIT_SECONDS) * 1000));
@@ -82,7 +96,7 @@ final class ApiRequest {
     }
 
     OptionalInt findIndex(String parameter) throws RequestRefusedException {
-        return findQueryValue(parameter, "\\d{1,9}", "INDEX").stream()
+        return findQueryValue(parameter, INDEX_REGEX, "INDEX").stream()
                 .mapToInt(Integer::parseInt)
                 .findAny();
     }

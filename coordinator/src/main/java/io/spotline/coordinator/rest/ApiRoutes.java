@@ -32,6 +32,8 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.OutputFileList;
 import io.spotline.protocol.message.PoolOffer;
 import io.spotline.protocol.message.PriceChanged;
+import io.spotline.protocol.message.QueryExplanation;
+import io.spotline.protocol.message.QueryResult;
 import io.spotline.protocol.message.RetainedJobList;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.SubmitRequest;
@@ -62,6 +64,7 @@ final class ApiRoutes {
         this.coordinator = coordinator;
         this.jars = jars;
         addJobRoutes();
+        addQueryRoutes();
         addRetentionRoutes();
         addClusterRoutes();
     }
@@ -85,7 +88,7 @@ final class ApiRoutes {
                 this::storeJar);
         addJsonRoute(
                 "POST /v1/jobs",
-                "Submits a job. A repeated idempotency_key returns the same job.",
+                "Submits a graph, a jar or SQL. A repeated idempotency_key returns the same job.",
                 describeJson(SubmitRequest.getDescriptor()),
                 JobReport.getDescriptor(),
                 request -> getLeader().submitJob(request.parseSubmission()));
@@ -154,6 +157,44 @@ final class ApiRoutes {
                                 .exportFiles(
                                         request.getJobId(),
                                         request.parseBody(ExportRequest.newBuilder()).build()));
+    }
+
+    private void addQueryRoutes() {
+        addJsonRoute(
+                "POST /v1/explain",
+                "Plans a submission's SQL, and runs nothing.",
+                describeJson(SubmitRequest.getDescriptor()),
+                QueryExplanation.getDescriptor(),
+                request -> getLeader().explainQuery(request.parseSubmission()));
+        addJsonRoute(
+                "GET /v1/jobs/{job_id}/result",
+                "Describes the result of a completed SELECT.",
+                null,
+                QueryResult.getDescriptor(),
+                request -> getLeader().describeResult(request.getJobId()));
+        routes.add(
+                new Route(
+                        "GET",
+                        "/v1/jobs/{job_id}/result/{file_index}",
+                        "offset",
+                        "Returns up to 4 MiB of one of the result's files.",
+                        null,
+                        new BodyType("application/octet-stream", null),
+                        request ->
+                                getLeader()
+                                        .readResult(
+                                                request.getJobId(),
+                                                request.getPathIndex("file_index"),
+                                                request.getOffset("offset"))));
+        addJsonRoute(
+                "DELETE /v1/jobs/{job_id}/result",
+                "Deletes the result of an ended SELECT.",
+                null,
+                Empty.getDescriptor(),
+                request -> {
+                    getLeader().deleteResult(request.getJobId());
+                    return Empty.getDefaultInstance();
+                });
     }
 
     private void addRetentionRoutes() {

@@ -168,7 +168,13 @@ public final class RestServer implements AutoCloseable {
                             : Optional.empty();
             if (leaderReply.isPresent()) {
                 int status = leaderReply.get().statusCode();
-                sendReply(response, status, Route.JSON_MEDIA_TYPE, leaderReply.get().body());
+                String mediaType =
+                        leaderReply
+                                .get()
+                                .headers()
+                                .firstValue(HttpHeader.CONTENT_TYPE.asString())
+                                .orElse(Route.JSON_MEDIA_TYPE);
+                sendReply(response, status, mediaType, leaderReply.get().body());
             } else {
                 sendError(request, body, response, e);
             }

@@ -185,6 +185,14 @@ public final class JarRepository {
                 "jar " + sha256 + " has not been uploaded; PUT it to /v1/jars/" + sha256);
     }
 
+    /** Returns the URI of an uploaded jar that has the class. */
+    public String locateJar(long currentGeneration, String sha256, String className)
+            throws IOException {
+        long generation = findGeneration(currentGeneration, sha256);
+        checkClass(generation, sha256, className);
+        return layout.getJarUri(generation, sha256);
+    }
+
     /** Refuses unless the jar has the class. */
     void checkClass(long generation, String sha256, String className) throws IOException {
         Set<String> entryNames = findCachedEntryNames(sha256);

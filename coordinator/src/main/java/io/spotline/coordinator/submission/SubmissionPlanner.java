@@ -46,32 +46,7 @@ public final class SubmissionPlanner {
             throw ErrorCode.INCOMPATIBLE_RELEASE.createException(
                     Releases.formatMismatch("the client", request.getRelease(), "the leader"));
         }
-        SizeLimits.checkLimit(
-                "the length of name", request.getName().length(), SizeLimits.MAX_NAME_LENGTH);
-        SizeLimits.checkLimit(
-                "the length of idempotency_key",
-                request.getIdempotencyKey().length(),
-                SizeLimits.MAX_NAME_LENGTH);
-        try {
-            PolicyKind.parseName(request.getOptions().getPolicy());
-        } catch (IllegalArgumentException e) {
-            throw ErrorCode.UNKNOWN_POLICY.createException(String.valueOf(e.getMessage()));
-        }
-        if (request.getOptions().getMinWorkerCount() < 0) {
-            throw ErrorCode.INVALID_REQUEST.createException(
-                    "min_worker_count="
-                            + request.getOptions().getMinWorkerCount()
-                            + " is negative");
-        }
-        checkJobLimit("max_failed_branch_count", request.getOptions().getMaxFailedBranchCount());
-        SizeLimits.checkLimit(
-                "max_failed_branch_count",
-                request.getOptions().getMaxFailedBranchCount(),
-                SizeLimits.MAX_FAILED_BRANCH_COUNT);
-        checkJobLimit("deadline_seconds", request.getOptions().getDeadlineSeconds());
-        checkJobLimit("max_bill_ratio", request.getOptions().getMaxBillRatio());
-        checkJobLimit("idle_timeout_seconds", request.getOptions().getIdleTimeoutSeconds());
-        checkJobLimit("record_timeout_seconds", request.getOptions().getRecordTimeoutSeconds());
+        checkOptions(request);
         GraphValidator.validateGraph(request.getGraph());
         SizeLimits.checkLimit(
                 "the size of graph.pinned_inputs in bytes",
@@ -101,12 +76,47 @@ public final class SubmissionPlanner {
                                                 // Tracing shows whether a process of a failed
                                                 // command was killed.
                                                 && options.getMaxFailedBranchCount() == 0)
-                                .setOutputUri(normalizeOutputUri(request.getOutputUri()))
+                                .setOutputUri(normalizeOutputUri(request.getOutputUri(), jobId))
                                 .setCheckpointUri(layout.getCheckpointUri(jobId)))
                 .setGraph(request.getGraph())
                 .setOptions(options)
                 .setIdempotencyKey(request.getIdempotencyKey())
                 .build();
+    }
+
+    /** Returns the simple name of a job's class. */
+    public static String getDefaultName(String className) {
+        return className.replaceFirst(".*[.$]", "");
+    }
+
+    /** Makes the checks that need no graph. */
+    public static void checkOptions(SubmitRequest request) throws RequestRefusedException {
+        SizeLimits.checkLimit(
+                "the length of name", request.getName().length(), SizeLimits.MAX_NAME_LENGTH);
+        SizeLimits.checkLimit(
+                "the length of idempotency_key",
+                request.getIdempotencyKey().length(),
+                SizeLimits.MAX_NAME_LENGTH);
+        try {
+            PolicyKind.parseName(request.getOptions().getPolicy());
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.UNKNOWN_POLICY.createException(String.valueOf(e.getMessage()));
+        }
+        if (request.getOptions().getMinWorkerCount() < 0) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "min_worker_count="
+                            + request.getOptions().getMinWorkerCount()
+                            + " is negative");
+        }
+        checkJobLimit("max_failed_branch_count", request.getOptions().getMaxFailedBranchCount());
+        SizeLimits.checkLimit(
+                "max_failed_branch_count",
+                request.getOptions().getMaxFailedBranchCount(),
+                SizeLimits.MAX_FAILED_BRANCH_COUNT);
+        checkJobLimit("deadline_seconds", request.getOptions().getDeadlineSeconds());
+        checkJobLimit("max_bill_ratio", request.getOptions().getMaxBillRatio());
+        checkJobLimit("idle_timeout_seconds", request.getOptions().getIdleTimeoutSeconds());
+        checkJobLimit("record_timeout_seconds", request.getOptions().getRecordTimeoutSeconds());
     }
 
     public static void checkCacheName(String name) throws RequestRefusedException {
@@ -179,7 +189,7 @@ public final class SubmissionPlanner {
     }
 
     /** Returns the one spelling of the URI, so that reservations can be compared as text. */
-    private String normalizeOutputUri(String outputUri) throws RequestRefusedException {
+    private String normalizeOutputUri(String outputUri, long jobId) throws RequestRefusedException {
         String normalized;
         try {
             if (StorageUris.isS3Uri(outputUri)) {
@@ -196,7 +206,7 @@ public final class SubmissionPlanner {
             throw ErrorCode.INVALID_REQUEST.createException(
                     "invalid output_uri: " + e.getMessage());
         }
-        if (layout.overlapsUri(normalized)) {
+        if (layout.overlapsUri(normalized) && !outputUri.equals(layout.getResultUri(jobId))) {
             throw ErrorCode.INVALID_REQUEST.createException(
                     "output_uri=%s overlaps the cluster's own data under %s"
                             .formatted(outputUri, layout.storeUri()));

@@ -99,8 +99,9 @@ public final class OutputReader {
         return pinFiles(outputUri, manifest).values().stream().map(ObjectInfo::uri).toList();
     }
 
-    /** Returns the objects of all files, by path. */
-    Map<String, ObjectInfo> pinFiles(String outputUri, OutputManifest manifest) throws IOException {
+    /** Returns the objects of all files, by path and in order. */
+    public Map<String, ObjectInfo> pinFiles(String outputUri, OutputManifest manifest)
+            throws IOException {
         return new ListedOutput(store, outputUri, manifest).pinFiles();
     }
 

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
  * session or the variable of a command. Its process group can be another, as under {@code timeout}.
  */
 final class ChildProcesses {
+    static final String PLANNER_VARIABLE = "SPOTLINE_PLANNER";
     private static final String MARKER_VARIABLE = "SPOTLINE_SUPERVISOR_PID";
     private static final long MILLIS_PER_TICK = 10;
 
@@ -28,6 +31,7 @@ final class ChildProcesses {
 
     private ChildProcesses() {}
 
+    /** Omits this JVM's planners and their descendants, but not the orphans that they leave. */
     static List<ProcessHandle> listProcesses() {
         ProcessHandle jvm = ProcessHandle.current();
         long sessionId = sumStatusFields(jvm, SESSION_INDEXES);
@@ -35,7 +39,15 @@ final class ChildProcesses {
                 ProcessHandle.allProcesses()
                         .filter(process -> !process.equals(jvm))
                         .filter(process -> isMarked(process, sessionId));
-        return Stream.concat(jvm.descendants(), markedProcesses).distinct().toList();
+        Set<ProcessHandle> descendants = jvm.descendants().collect(Collectors.toSet());
+        return Stream.concat(descendants.stream(), markedProcesses)
+                .distinct()
+                .filter(
+                        process ->
+                                !(descendants.contains(process)
+                                        && listVariables(process)
+                                                .contains(PLANNER_VARIABLE + "=1")))
+                .toList();
     }
 
     static Duration measureCpuTime(ProcessHandle process) {
@@ -51,10 +63,14 @@ final class ChildProcesses {
     }
 
     private static boolean isMarked(ProcessHandle process, long sessionId) {
-        List<String> variables = List.of(readProcessFile(process, "environ").split("\0", -1));
+        List<String> variables = listVariables(process);
         return variables.contains(MARKER_VARIABLE + "=" + System.getenv(MARKER_VARIABLE))
                 && (variables.contains(CommandSession.MARKER_ASSIGNMENT)
                         || sumStatusFields(process, SESSION_INDEXES) == sessionId);
+    }
+
+    private static List<String> listVariables(ProcessHandle process) {
+        return List.of(readProcessFile(process, "environ").split("\0", -1));
     }
 
     /** Returns 0 if the process has ended. */

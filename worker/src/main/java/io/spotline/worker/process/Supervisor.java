@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /** This JVM's interface to the process that supervises it, if there is one. Thread-safe. */
 public final class Supervisor {
+    /** Is 1 in the environment of a planner, which belongs to no job. */
+    public static final String PLANNER_VARIABLE = ChildProcesses.PLANNER_VARIABLE;
+
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
     private static final int RESTART_EXIT_STATUS = 8;
     // As in bin/supervise-worker.sh.
