@@ -94,3 +94,4 @@ At the same commit, 30 simulated full-size nights with the seeds 20001 to 20030 
 The main job has 800 workers, and this release has only been simulated there: 1.93 times the ideal time, against 1.71 measured on 400. No smaller fleet has its loss rate, of one worker per second,
 its 28 peers per row or its 800 requests per barrier. The earlier runs also lack what the machines did during each stage, which the fleet script now samples every second.
 So this needs 800 workers, or the most that can be had, without faults and under `crash`. [Where the time goes](where-the-time-goes.md) has the result.
+800 were refused, so it ran on 484, for 211 core-hours.

@@ -12,8 +12,9 @@ from typing import Any
 
 CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
-SAMPLE_INTERVAL_SECONDS = 1
-SPEED_PROBE_ROUND_COUNT = 20_000
+# A sample takes 15 to 20 ms of CPU time on a busy VM.
+SAMPLE_INTERVAL_SECONDS = 3
+SPEED_PROBE_ROUND_COUNT = 2000
 
 
 def read_machine_counters() -> dict[str, float]:
@@ -33,12 +34,12 @@ def read_machine_counters() -> dict[str, float]:
 def read_thread_stats() -> dict[str, bytes]:
     """Returns the stat line of each live thread by its id."""
     stats = {}
+    # A process or a thread can end at any time.
     for process_id in filter(str.isdigit, os.listdir("/proc")):
-        # A process can end at any time.
         with contextlib.suppress(OSError):
             for thread_id in os.listdir(f"/proc/{process_id}/task"):
                 path = f"/proc/{process_id}/task/{thread_id}/stat"
-                with open(path, "rb", buffering=0) as file:
+                with contextlib.suppress(OSError), open(path, "rb", 0) as file:
                     stats[thread_id] = file.read(1024)
     return stats
 
@@ -53,7 +54,7 @@ def measure_probe_seconds() -> float:
 
 
 class CounterSampler:
-    """Each sample has its end as `time`, and the increase of each counter that has changed."""
+    """Each sample has its end as `time`, `probe_seconds`, and the increase of each changed counter."""
 
     def __init__(self) -> None:
         self._counters = read_machine_counters()
@@ -73,8 +74,8 @@ class CounterSampler:
             text = stat.decode(errors="replace")
             name, _, fields = text.partition("(")[2].rpartition(")")
             ticks = sum(map(int, fields.split()[11:13]))
-            is_known = thread_id in self._thread_stats
-            increase = ticks - (self._thread_ticks[thread_id] if is_known else 0)
+            # A reused id starts again at 0.
+            increase = max(0, ticks - self._thread_ticks.get(thread_id, 0))
             key = "thread:" + re.sub(r"[-#/:\d]+$", "", name)
             increases[key] += increase / TICKS_PER_SECOND
             self._thread_ticks[thread_id] = ticks
@@ -89,7 +90,9 @@ class CounterSampler:
         }
         self._counters = counters
         sample = {name: round(value, 2) for name, value in increases.items() if value}
-        self._samples.append(sample | {"time": round(time.time(), 3)})
+        sample["time"] = round(time.time(), 3)
+        sample["probe_seconds"] = round(measure_probe_seconds(), 6)
+        self._samples.append(sample)
 
     def _take_samples(self) -> None:
         while not self._has_ended.wait(SAMPLE_INTERVAL_SECONDS):
@@ -97,13 +100,13 @@ class CounterSampler:
         self._take_sample()
 
     def finish_sampling(self) -> dict[str, Any]:
-        """Returns the total increase of each counter, `probe_seconds` and `samples`."""
+        """Returns the total increase of each counter, and `samples`."""
         self._has_ended.set()
         self._thread.join()
         totals: dict[str, float] = defaultdict(float)
         for sample in self._samples:
-            for name in sample.keys() - {"time"}:
+            for name in sample.keys() - {"time", "probe_seconds"}:
                 totals[name] += sample[name]
         return {
             name: round(total, 2) for name, total in totals.items() if total >= 0.1
-        } | {"probe_seconds": measure_probe_seconds(), "samples": self._samples}
+        } | {"samples": self._samples}
