@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,14 +40,22 @@ public final class AttemptDivider {
 
     private static final long MIN_COUNT_TIMEOUT_NANOS = 500_000_000;
 
+    /** Bounds the forecast of an attempt that has hardly run. */
+    private static final double MIN_WORK_FRACTION = 0.01;
+
     private final Host host;
     private final TaskSpec spec;
     private final AdjustableRange gate;
+    private final LongSupplier cpuWaitNanos;
     private final boolean isKeyed;
     private final boolean hasExtracts;
     private final long step;
+
+    /** Uses a clock that stops while the attempt waits for a CPU. */
     private @Nullable RateEstimator rate;
+
     private long startNanos;
+    private long initialWaitNanos;
     private boolean isStopped;
     private boolean isCounting;
 
@@ -71,14 +80,32 @@ public final class AttemptDivider {
         void extractInputs(List<ReleasedRange> ranges, Consumer<List<ReleasedRange>> listener);
     }
 
-    /** The positions from the current item to the end, and the time that they need. */
-    private record Remainder(long first, long end, int itemWidth, double nanos, long stallNanos) {
+    /**
+     * The positions from the current item to the end, and the time that they need without waits for
+     * a CPU.
+     *
+     * @param workFraction the part of the attempt's age in which it has not waited for a CPU
+     */
+    private record Remainder(
+            long first,
+            long end,
+            int itemWidth,
+            double nanos,
+            double workFraction,
+            long stallNanos) {
         long getPositionAt(double fraction) {
             return first + Math.round(fraction * (double) (end - first));
         }
     }
 
-    public AttemptDivider(Host host, TaskSpec spec, Stage stage, AdjustableRange gate) {
+    /** {@code cpuWaitNanos} advances while the attempt is ready to run, but has no CPU. */
+    public AttemptDivider(
+            Host host,
+            TaskSpec spec,
+            Stage stage,
+            AdjustableRange gate,
+            LongSupplier cpuWaitNanos) {
+        this.cpuWaitNanos = cpuWaitNanos;
         this.host = host;
         this.spec = spec;
         this.gate = gate;
@@ -94,6 +121,7 @@ public final class AttemptDivider {
     /** Call when the attempt has taken a slot. */
     public void startReports() {
         startNanos = host.getNanos();
+        initialWaitNanos = cpuWaitNanos.getAsLong();
         host.scheduleAction(Duration.ofNanos(MIN_REPORT_INTERVAL_NANOS), this::reportPeriodically);
         if (spec.getPieceIntervalMicros() > 0) {
             scheduleBoundary();
@@ -149,18 +177,25 @@ public final class AttemptDivider {
 
     /** Returns null before the first item, and while the positions have not been counted. */
     private @Nullable Remainder estimateRemainder() {
+        long waitNanos = Math.max(0, cpuWaitNanos.getAsLong() - initialWaitNanos);
+        double workFraction =
+                Math.max(
+                        MIN_WORK_FRACTION,
+                        1 - (double) waitNanos / Math.max(1, host.getNanos() - startNanos));
         if (rate == null) {
             Progress start = gate.getStart();
             if (start.position() < 0) {
                 return null;
             }
-            rate = new RateEstimator(start);
+            // The wait before the first item is unknown, and assumed to be proportional.
+            double startWaitNanos = (1 - workFraction) * Math.max(0, start.nanos() - startNanos);
+            rate = new RateEstimator(subtractWait(start, (long) startWaitNanos));
             positionCount = Math.max(positionCount, gate.getPositionCount());
         }
-        Progress now = gate.getProgress();
+        Progress now = subtractWait(gate.getProgress(), waitNanos);
         long end = Math.min(gate.getEndPosition(), positionCount);
         if (now.position() >= end && positionCount > 0) {
-            return new Remainder(end, end, 1, 0, 0);
+            return new Remainder(end, end, 1, 0, workFraction, 0);
         }
         double nanosPerPosition = rate.addSample(now);
         if (positionCount == 0) {
@@ -177,7 +212,12 @@ public final class AttemptDivider {
                 isKeyed && stallNanos > 0
                         ? Math.min(nanos, STALLED_KEY_FACTOR * (double) stallNanos)
                         : nanos,
+                workFraction,
                 stallNanos);
+    }
+
+    private static Progress subtractWait(Progress progress, long waitNanos) {
+        return new Progress(progress.nanos() - waitNanos, progress.position(), progress.width());
     }
 
     /** Later items are assumed to be as wide as the current one. */
@@ -189,11 +229,13 @@ public final class AttemptDivider {
     private AttemptProgress describeProgress(Remainder remainder) {
         return AttemptProgress.newBuilder()
                 .setAttemptId(spec.getAttemptId())
-                .setRemainingMicros(NANOSECONDS.toMicros((long) remainder.nanos))
+                .setRemainingMicros(
+                        NANOSECONDS.toMicros((long) (remainder.nanos / remainder.workFraction)))
                 .setDivisibleCount(countLaterSteps(remainder))
                 .setPositionCount(hasExtracts ? 0 : positionCount)
                 .setRestartMicros(restartMicros)
                 .setStalledMicros(NANOSECONDS.toMicros(remainder.stallNanos))
+                .setCpuWaitFraction(1 - remainder.workFraction)
                 .build();
     }
 

@@ -48,7 +48,7 @@ final class RateEstimator {
 
     /** The current item counts as half done. */
     private static double computeNanosPerPosition(Progress from, Progress to) {
-        return (double) (to.nanos() - from.nanos())
+        return (double) Math.max(0, to.nanos() - from.nanos())
                 / (to.position() - from.position() + 0.5 * to.width());
     }
 }

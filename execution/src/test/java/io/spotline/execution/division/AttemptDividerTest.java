@@ -27,16 +27,19 @@ class AttemptDividerTest implements AttemptDivider.Host {
     private final PositionGate gate = new PositionGate(Positions.WHOLE_TASK);
     private final List<AttemptSplit> splits = new ArrayList<>();
 
+    private long cpuWaitNanos;
+    private long nowNanos = System.nanoTime();
+
+    private AttemptDivider createDivider() {
+        Stage stage = Stage.newBuilder().setDivision(DivisionKind.DIVISION_KIND_BY_OFFSET).build();
+        return new AttemptDivider(
+                this, TaskSpec.getDefaultInstance(), stage, gate, () -> cpuWaitNanos);
+    }
+
     private AttemptSplit splitAtRecord(int recordIndex) {
         gate.setPositionCount(RECORD_COUNT * RECORD_BYTES);
         gate.admitItem((long) recordIndex * RECORD_BYTES, RECORD_BYTES);
-        new AttemptDivider(
-                        this,
-                        TaskSpec.getDefaultInstance(),
-                        Stage.newBuilder()
-                                .setDivision(DivisionKind.DIVISION_KIND_BY_OFFSET)
-                                .build(),
-                        gate)
+        createDivider()
                 .splitRange(SplitRequest.newBuilder().setPartCount(RECORD_COUNT - 1).build());
         return splits.getLast();
     }
@@ -57,6 +60,27 @@ class AttemptDividerTest implements AttemptDivider.Host {
         assertThat(split.getProgress().getDivisibleCount()).isZero();
     }
 
+    @Test
+    void excludesWaitsForACpuFromTheTimeOfAReleasedRange() throws InterruptedException {
+        AttemptDivider divider = createDivider();
+        divider.startReports();
+        gate.setPositionCount(RECORD_COUNT * RECORD_BYTES);
+        gate.admitItem(0, RECORD_BYTES);
+        Thread.sleep(50);
+        gate.admitItem(RECORD_BYTES, RECORD_BYTES);
+        long ageNanos = System.nanoTime() - nowNanos;
+        nowNanos += ageNanos;
+        cpuWaitNanos = ageNanos * 3 / 4;
+
+        divider.splitRange(SplitRequest.newBuilder().setPartCount(1).build());
+
+        AttemptSplit split = splits.getLast();
+        assertThat(split.getProgress().getCpuWaitFraction()).isBetween(0.74, 0.76);
+        long maxWorkMicros = (System.nanoTime() - (nowNanos - ageNanos) - cpuWaitNanos) / 1000;
+        // The range has 3 records, and 1.5 have been processed.
+        assertThat(split.getRanges(0).getEstimatedMicros()).isBetween(1L, 2 * maxWorkMicros);
+    }
+
     private static long countRecords(ReleasedRange released) {
         return LongStream.range(0, RECORD_COUNT)
                 .map(index -> index * RECORD_BYTES)
@@ -67,7 +91,7 @@ class AttemptDividerTest implements AttemptDivider.Host {
 
     @Override
     public long getNanos() {
-        return System.nanoTime();
+        return nowNanos;
     }
 
     @Override

@@ -12,6 +12,9 @@ public final class AttemptForecast {
 
     public long endMicros;
 
+    /** The part of the remaining time that is work, rather than a wait for a CPU. */
+    public double workFraction = 1;
+
     /** The number of positions after the current item. */
     public long divisibleCount;
 
@@ -40,6 +43,7 @@ public final class AttemptForecast {
     public void recordProgress(AttemptProgress progress, long nowMicros) {
         reportMicros = nowMicros;
         endMicros = nowMicros + progress.getRemainingMicros();
+        workFraction = 1 - progress.getCpuWaitFraction();
         divisibleCount = progress.getDivisibleCount();
         itemStartMicros = nowMicros - progress.getStalledMicros();
     }

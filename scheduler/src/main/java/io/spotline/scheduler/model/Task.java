@@ -137,7 +137,12 @@ public final class Task {
     }
 
     public void recordMeasurement(Attempt attempt, AttemptProgress progress, long nowMicros) {
-        long attemptMicros = attempt.getSlotMicros(nowMicros) + progress.getRemainingMicros();
+        long attemptMicros =
+                (long)
+                        ((1 - progress.getCpuWaitFraction())
+                                * (double)
+                                        (attempt.getSlotMicros(nowMicros)
+                                                + progress.getRemainingMicros()));
         if (!attempt.isPartial()) {
             stage.results.recordForecast(attemptMicros);
         }
@@ -155,7 +160,10 @@ public final class Task {
         measurement = null;
     }
 
-    /** Returns the slot time of the whole task, or 0 if nothing is known of it. */
+    /**
+     * Returns the slot time of the whole task, or 0 if nothing is known of it. Until the task has a
+     * result, that excludes waits for a CPU, which another worker would not have.
+     */
     public long estimateMicros() {
         return measurement == null || partition.computeMicros > 0
                 ? partition.computeMicros

@@ -38,7 +38,7 @@ import java.util.stream.Stream;
  * no task waits, and so that a long task stores its progress as pieces.
  */
 public final class AttemptSplitter {
-    /** A released range takes at least this multiple of its setup time. */
+    /** A released range takes at least this multiple of its setup time, without waits for a CPU. */
     private static final double MIN_PART_SETUP_FACTOR = 3;
 
     private static final int MAX_PART_COUNT = 64;
@@ -447,7 +447,8 @@ public final class AttemptSplitter {
             }
             double setupMicros =
                     1e6 * DivisionCost.estimateCost(attempt.task, network).setupSeconds();
-            double minPartMicros = MIN_PART_SETUP_FACTOR * setupMicros;
+            double minPartMicros =
+                    MIN_PART_SETUP_FACTOR * setupMicros / attempt.forecast.workFraction;
             double startMicros = busyMicros[slotIndex] + setupMicros;
             double roomMicros = Math.max(minPartMicros, levelMicros - startMicros);
             long ownMicros = attempt.forecast.endMicros - outbox.getNowMicros();

@@ -207,7 +207,8 @@ final class TaskRunner {
                             new SimulatedScanner(cluster, worker, attempt, attempt.gate),
                             attempt.spec,
                             attempt.partition.stage.plan,
-                            attempt.gate);
+                            attempt.gate,
+                            this::computeCpuWaitNanos);
             attempt.divider.startReports();
         }
         FailureKind kind = failureKind;
@@ -235,6 +236,11 @@ final class TaskRunner {
                         finishStep(attempt);
                     });
         }
+    }
+
+    private long computeCpuWaitNanos() {
+        return (long)
+                (1e9 * (worker.getResponsiveSeconds() - worker.machine.getTaskClockSeconds()));
     }
 
     private void scheduleComputation(TaskAttempt attempt) {

@@ -44,6 +44,7 @@ final class ComputePhase implements PieceExchange.Listener {
     private final TaskSpec spec;
     private final FetchPhase inputs;
     private final Listener listener;
+    private final CpuWaitClock cpuWaits = new CpuWaitClock();
 
     /** Null in a stage whose tasks are not divided. */
     private final @Nullable PieceExchange pieces;
@@ -106,7 +107,9 @@ final class ComputePhase implements PieceExchange.Listener {
             InputScanner scanner =
                     new InputScanner(
                             services, job, spec, code, inputs.getFetches(), inputs.getSource());
-            divider = new AttemptDivider(scanner, spec, context.stage(), pieces.getGate());
+            divider =
+                    new AttemptDivider(
+                            scanner, spec, context.stage(), pieces.getGate(), cpuWaits::readNanos);
         }
         computeEnvironment = environment;
         Runnable work =
@@ -128,6 +131,7 @@ final class ComputePhase implements PieceExchange.Listener {
         slotThread = Thread.currentThread();
         if (pieces != null) {
             pieces.startTimer();
+            cpuWaits.attachThread();
         }
         services.getLoop().postAction(this::reportStart);
         ThreadTimer timer = new ThreadTimer();

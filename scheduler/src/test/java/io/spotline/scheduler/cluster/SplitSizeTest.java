@@ -1,0 +1,45 @@
+package io.spotline.scheduler.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.message.AttemptProgress;
+import io.spotline.protocol.message.DivisionKind;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.SplitRequest;
+import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
+import org.junit.jupiter.api.Test;
+
+/** One attempt has 4 s left, beside 40 idle workers. */
+class SplitSizeTest {
+    private static int countRequestedParts(double cpuWaitFraction) {
+        ScriptedCluster cluster = new ScriptedCluster();
+        cluster.division = DivisionKind.DIVISION_KIND_BY_ORDINAL;
+        for (long workerId = 1; workerId <= 41; workerId++) {
+            cluster.addWorker(workerId, 1);
+        }
+        cluster.submitChain(2, 1, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        Lease lease = cluster.leases.getLast();
+        cluster.startTask(lease);
+        cluster.reportEvent(
+                lease.workerId(),
+                WorkerEvent.newBuilder()
+                        .setProgress(
+                                AttemptProgress.newBuilder()
+                                        .setAttemptId(lease.task().getAttemptId())
+                                        .setRemainingMicros(4_000_000)
+                                        .setCpuWaitFraction(cpuWaitFraction)
+                                        .setDivisibleCount(999)
+                                        .setPositionCount(1000)));
+        cluster.advanceTime(300_000);
+        return cluster.splitRequests.stream().mapToInt(SplitRequest::getPartCount).sum();
+    }
+
+    @Test
+    void sizesPartsByTheirWorkRatherThanByTheWaitsForACpu() {
+        assertThat(countRequestedParts(0)).isGreaterThan(20);
+        assertThat(countRequestedParts(0.9)).isBetween(1, 5);
+        assertThat(countRequestedParts(0.99)).isZero();
+    }
+}
