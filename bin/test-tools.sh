@@ -11,7 +11,8 @@ readonly PYTHON_PACKAGES=(
   hatchling pip mypy pandas-stubs types-tqdm pytest pytest-timeout
 )
 readonly AIRFLOW_DIRECTORY=$TOOLS_DIRECTORY/airflow
-readonly AIRFLOW_PACKAGES=(python=3.12 apache-airflow-core cloudpickle pyarrow-core tqdm urllib3)
+# Airflow 3.1 fails to start with SQLAlchemy 2.1, which its package permits.
+readonly AIRFLOW_PACKAGES=(python=3.12 apache-airflow-core=3.1 sqlalchemy=2.0 cloudpickle pyarrow tqdm urllib3)
 readonly JDK_PACKAGE=openjdk-$REQUIRED_JAVA_VERSION-jdk-headless
 
 # Each entry is a program or a library, and its Debian package.
@@ -62,7 +63,8 @@ install_conda_environment() {
   local prefix=$1 action=create package has_all_packages=true
   shift
   for package in "$@"; do
-    compgen -G "$prefix/conda-meta/${package%=*}-[0-9]*.json" >/dev/null || has_all_packages=false
+    [[ $package == *=* ]] || package+='=[0-9]*'
+    compgen -G "$prefix/conda-meta/${package/=/-}.*json" >/dev/null || has_all_packages=false
   done
   ! $has_all_packages || return 0
   has_program micromamba || return
