@@ -3,7 +3,9 @@
 import contextlib
 import json
 import os
+import re
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -29,8 +31,20 @@ def wait_until(condition: Callable[[], object], timeout_seconds: float = 120) ->
         time.sleep(0.05)
 
 
+def read_guide_code(marker: str) -> str:
+    """Returns the only Python block of the guide that contains `marker`."""
+    guide = (REPOSITORY / "docs/guide/python.md").read_text()
+    blocks: list[str] = re.findall("(?s)```python\n(.*?)```", guide)
+    (code,) = (block for block in blocks if marker in block)
+    return code
+
+
 def run_launcher(*arguments: str | Path) -> str:
-    return subprocess.check_output([LAUNCHER, *arguments], text=True)
+    # A cluster's workers run batch functions with the first python3 on their PATH.
+    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    return subprocess.check_output(
+        [LAUNCHER, *arguments], text=True, env={**os.environ, "PATH": path}
+    )
 
 
 def list_process_ids(directory: Path) -> list[int]:

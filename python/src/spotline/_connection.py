@@ -106,7 +106,9 @@ class LeaderConnection:
             self.request_bytes(
                 method,
                 path,
-                None if message is None else json.dumps(message).encode(),
+                None
+                if message is None
+                else json.dumps(message, ensure_ascii=False).encode(),
                 read_timeout_seconds=read_timeout_seconds,
                 retry_timeout_seconds=retry_timeout_seconds,
             )
