@@ -3,7 +3,7 @@ package io.spotline.scheduler;
 import java.util.Arrays;
 import java.util.Locale;
 
-/** The protection policies. All but {@link #ADAPTIVE} are fixed, and exist for comparison. */
+/** The protection policies. All but {@link #ADAPTIVE} are fixed. */
 public enum PolicyKind {
     /** Chooses copy counts and checkpoints from the observed rates and costs. */
     ADAPTIVE,
@@ -13,6 +13,8 @@ public enum PolicyKind {
     ADAPTIVE_GRID,
     /** No copies and no checkpoints. */
     LINEAGE,
+    /** Like {@link #LINEAGE}, and cheap stages are deleted once read. For reliable workers. */
+    NONE,
     /** Checkpoints every stage. */
     CHECKPOINT_ALL,
     /** Checkpoints at Young's interval for the whole fleet's time between failures. */
@@ -33,6 +35,7 @@ public enum PolicyKind {
                     ADAPTIVE_DIRECT,
                     ADAPTIVE_GRID,
                     LINEAGE,
+                    NONE,
                     CHECKPOINT_ALL,
                     YOUNG_DALY,
                     CHECKPOINT_ONLY ->

@@ -98,7 +98,8 @@ class NightlyPipelineIT {
     @Test
     void outputFilesDoNotDependOnWorkersOrMemory() throws Exception {
         runPipeline("one", "--workers=1", "--cores=2");
-        runPipeline("four", "--workers=4");
+        assertThat(runPipeline("four", "--workers=4").get("policy").getAsString())
+                .isEqualTo("none");
         JsonObject spillReport =
                 runPipeline(
                         "spill",
@@ -135,6 +136,7 @@ class NightlyPipelineIT {
                         "--arg=broadcast_limit_bytes=0");
 
         checkDigests(directory.resolve("partitioned"));
+        assertThat(report.get("policy").getAsString()).isEqualTo("adaptive");
         assertThat(report.get("revocation_count").getAsInt()).isPositive();
         assertThat(report.getAsJsonArray("stages"))
                 .noneMatch(stage -> stage.getAsJsonObject().get("unused").getAsBoolean());

@@ -15,6 +15,8 @@ import io.spotline.cli.option.WorkerOptions;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.scheduler.PolicyKind;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.testbed.trace.Trace;
 import java.io.IOException;
@@ -22,7 +24,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options and steps of one job on a temporary cluster. */
 final class TemporaryRun {
@@ -56,6 +60,9 @@ final class TemporaryRun {
                     "Keeps the jobs' retained data there, for a later run with --resume. Default: nothing is kept.")
     private @Nullable Path stateDirectory;
 
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command = CommandSpec.create();
+
     @Mixin private HtmlReportOption htmlReport = new HtmlReportOption();
     @Mixin private WorkerOptions workerOptions = new WorkerOptions();
     @Mixin private TemporaryClusterOptions clusterOptions = new TemporaryClusterOptions();
@@ -79,6 +86,13 @@ final class TemporaryRun {
                         "--resume, --retain and --retain-completed require --state-directory");
             }
             submission = submission.withoutRetention();
+            if (tracePath == null
+                    && !command.commandLine().getParseResult().hasMatchedOption("--policy")) {
+                // Copies and checkpoints would share the machine and the disk of the originals.
+                SubmitRequest.Builder request = submission.request().toBuilder();
+                request.getOptionsBuilder().setPolicy(PolicyKind.NONE.getName());
+                submission = new JobSubmission(submission.jar(), request.build());
+            }
         }
         int minDefaultCount = submission.request().getVerifyDeterminism() ? 2 : 1;
         int count =

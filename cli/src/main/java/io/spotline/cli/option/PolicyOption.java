@@ -9,8 +9,9 @@ public final class PolicyOption {
             names = "--policy",
             paramLabel = "NAME",
             description =
-                    "adaptive (default), or for comparison adaptive-direct, adaptive-grid, lineage,"
-                            + " checkpoint-all, young-daly, checkpoint-only, copies-2 or copies-3.")
+                    "adaptive (default); none (default of run and a local sql without --trace or"
+                            + " --state-directory); or for comparison adaptive-direct, adaptive-grid,"
+                            + " lineage, checkpoint-all, young-daly, checkpoint-only, copies-2 or copies-3.")
     private PolicyKind policy = PolicyKind.ADAPTIVE;
 
     public PolicyKind getPolicy() {

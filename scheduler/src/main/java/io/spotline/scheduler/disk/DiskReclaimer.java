@@ -1,5 +1,6 @@
 package io.spotline.scheduler.disk;
 
+import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.grid.ShardCatalog;
 import io.spotline.scheduler.model.CheckpointState;
 import io.spotline.scheduler.model.Fleet;
@@ -70,6 +71,9 @@ public final class DiskReclaimer {
      */
     private static final double MAX_SHRINKING_FRACTION = 0.4;
 
+    /** A stage with more work per stored byte, 100 s per GB, is worth its writeback. */
+    private static final double MAX_DISPOSABLE_MICROS_PER_BYTE = 0.1;
+
     private static final double RESCAN_FRACTION = 0.01;
 
     /** One checkpoint can make millions of copies obsolete, and no task is leased during a pass. */
@@ -105,6 +109,8 @@ public final class DiskReclaimer {
     }
 
     public void deleteObsoleteStages(JobRun job) {
+        job.consumedStages.removeIf(
+                stage -> !isDisposable(stage) || (!stage.hasActiveReader() && deleteCopies(stage)));
         for (Iterator<StageRun> stages = job.obsoleteStages.iterator(); stages.hasNext(); ) {
             StageRun stage = stages.next();
             checkpoints.releaseCheckpoint(stage);
@@ -118,6 +124,21 @@ public final class DiskReclaimer {
                 stages.remove();
             }
         }
+    }
+
+    /**
+     * Returns whether to delete a consumed stage although a rebuild could read it. Its pages then
+     * usually leave the page cache before the kernel writes them; see journal/disk-writeback.md.
+     * After a job's first rebuild, nothing is disposable, so a second loss does not repeat the job.
+     */
+    private static boolean isDisposable(StageRun stage) {
+        return stage.job.policy == PolicyKind.NONE
+                && stage.job.counters.getRebuiltPartitionCount() == 0
+                && !stage.job.submission.getDefinition().getVerifyDeterminism()
+                && stage.branch == null
+                && !stage.plan.getIsNondeterministic()
+                && stage.results.computeMicros
+                        <= MAX_DISPOSABLE_MICROS_PER_BYTE * stage.results.storedBytes;
     }
 
     /** Deletes as many copies as the rate limit allows, and returns whether none remains. */

@@ -81,6 +81,7 @@ public final class Lineage {
             input.progress.completedConsumerCount += stage.keepsInputs() ? 0 : 1;
             if (!input.isFrontier()) {
                 stage.job.frontierStages.remove(input);
+                stage.job.consumedStages.add(input);
             }
         }
     }

@@ -73,6 +73,9 @@ public final class JobRun {
     /** The retained stages that first runs of tasks still have to read. */
     public final NavigableSet<StageRun> frontierStages = new TreeSet<>(STAGE_ORDER);
 
+    /** Stages that all first runs have read, until the disk reclaimer has considered them. */
+    public final NavigableSet<StageRun> consumedStages = new TreeSet<>(STAGE_ORDER);
+
     /** Stages that are no longer retained and may still have partitions or checkpoint objects. */
     public final NavigableSet<StageRun> obsoleteStages = new TreeSet<>(STAGE_ORDER);
 

@@ -8,6 +8,8 @@ import io.spotline.protocol.message.TransferKind;
 import io.spotline.scheduler.PolicyKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RebuildCascadeTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
@@ -40,5 +42,38 @@ class RebuildCascadeTest {
 
         assertThat(listCopiedStageIndexesAfter(10)).doesNotContain(0, 1);
         assertThat(listCopiedStageIndexesAfter(30)).contains(0, 1);
+    }
+
+    /** Tasks take 1 ms, so a partition of 10 kB is at the limit of 100 s per GB. */
+    @ParameterizedTest
+    @CsvSource({"NONE, 1000000, 8", "NONE, 1000, 0", "LINEAGE, 1000000, 0"})
+    void deletesConsumedStagesOnlyIfCheapAndUnprotected(
+            PolicyKind policy, long partitionBytes, int expectedDeletionCount) {
+        cluster.addWorker(1, 4);
+        cluster.partitionBytes = partitionBytes;
+        cluster.submitChain(4, 4, InputKind.INPUT_KIND_SHUFFLE, policy);
+
+        cluster.finishStagesBefore(3);
+
+        assertThat(cluster.deletedKeys)
+                .hasSize(expectedDeletionCount)
+                .noneMatch(key -> key.getStageIndex() >= 2);
+    }
+
+    @Test
+    void rebuildsDeletedStagesAndThenKeepsThem() {
+        cluster.addWorker(1, 4);
+        cluster.partitionBytes = 1_000_000;
+        cluster.submitChain(5, 4, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.NONE);
+        cluster.finishStagesBefore(3);
+        cluster.removeWorker(1);
+        cluster.leases.clear();
+        cluster.deletedKeys.clear();
+        cluster.addWorker(2, 4);
+
+        cluster.finishStagesBefore(4);
+
+        assertThat(cluster.createReport().getRebuiltPartitionCount()).isEqualTo(12);
+        assertThat(cluster.deletedKeys).isEmpty();
     }
 }

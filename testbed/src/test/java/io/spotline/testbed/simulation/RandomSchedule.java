@@ -54,6 +54,9 @@ final class RandomSchedule {
         CORRUPT_SHARDS
     }
 
+    /** The jobs of this and later seeds have {@link PolicyKind#NONE}. */
+    static final long FIRST_UNPROTECTED_SEED = 1_000_000_000;
+
     private static final double MAX_FAULT_SECONDS = 40;
     private static final int PRICE_CHANGE_COUNT = 6;
 
@@ -110,14 +113,20 @@ final class RandomSchedule {
                                     ? profile.withDeadline(
                                             faultPeriodSeconds * random.nextDouble(0.2, 5))
                                     : profile,
-                            random.nextBoolean()
-                                    ? chooseElement(
-                                            random,
-                                            List.of(PolicyKind.ADAPTIVE, PolicyKind.ADAPTIVE_GRID))
-                                    : chooseElement(random, List.of(PolicyKind.values())),
+                            seed >= FIRST_UNPROTECTED_SEED ? PolicyKind.NONE : choosePolicy(),
                             random.nextInt(3) == 0 ? random.nextInt(workerCount) + 1 : 0));
         }
         scheduleFaults(faultPeriodSeconds);
+    }
+
+    private PolicyKind choosePolicy() {
+        return chooseElement(
+                random,
+                random.nextBoolean()
+                        ? List.of(PolicyKind.ADAPTIVE, PolicyKind.ADAPTIVE_GRID)
+                        : Stream.of(PolicyKind.values())
+                                .filter(policy -> policy != PolicyKind.NONE)
+                                .toList());
     }
 
     /** Gives each pool a price, and then changes single pools or all of them. */

@@ -42,6 +42,17 @@ class RandomScheduleTest {
                                         AutoscalingConfig.FleetPolicy.LEAST_COST)));
     }
 
+    @Test
+    void keepsPromisesWhileDeletingConsumedStages() {
+        assertThat(
+                        LongStream.range(0, DEFAULT_SEED_COUNT)
+                                .map(index -> RandomSchedule.FIRST_UNPROTECTED_SEED + index)
+                                .parallel()
+                                .mapToObj(seed -> findFailure(seed, UnaryOperator.identity()))
+                                .flatMap(Optional::stream))
+                .isEmpty();
+    }
+
     private static void runSchedules(UnaryOperator<FleetProfile> fleetChange) {
         Long debugSeed = Long.getLong("spotline.seed");
         if (debugSeed != null) {
