@@ -16,33 +16,18 @@ import java.util.concurrent.atomic.AtomicLong;
  * does not affect the output.
  */
 final class SpecializationPolicy {
-    // A rebuild or a released range can have a low index at any time.
-    private static final double MIN_PROGRESS = 1.0 / 16;
-
     private final ClassSpecializer specializer = new ClassSpecializer();
     // Stages with equal classes, such as branches and the rounds of a loop, count together.
     private final Map<List<Class<?>>, AtomicLong> recordCountsByClasses = new ConcurrentHashMap<>();
 
     ClassSpecializer selectSpecializer(PlannedStage stage, TaskContext task) {
-        AtomicLong recordCount = findRecordCount(stage);
-        long minRecordCount = task.getEnvironment().getMinSpecializedRecordCount();
-        if (recordCount.get() < minRecordCount * computeProgress(task)) {
-            return ClassSpecializer.DISABLED;
-        }
-        // Once the classes are compiled, they are the faster ones for all later tasks.
-        recordCount.accumulateAndGet(minRecordCount, Math::max);
-        return specializer;
+        return findRecordCount(stage).get() < task.getEnvironment().getMinSpecializedRecordCount()
+                ? ClassSpecializer.DISABLED
+                : specializer;
     }
 
     void recordTask(PlannedStage stage, TaskContext task) {
         findRecordCount(stage).addAndGet(task.estimateProcessedRecordCount());
-    }
-
-    /** Tasks start roughly in the order of their indexes. */
-    private static double computeProgress(TaskContext task) {
-        return Math.max(
-                MIN_PROGRESS,
-                (task.getPartitionIndex() + 1.0) / task.getTask().getLayout().getTaskCount());
     }
 
     private AtomicLong findRecordCount(PlannedStage stage) {

@@ -120,7 +120,7 @@ public interface TaskEnvironment extends SourceEnvironment {
     boolean isCancelled();
 
     /**
-     * Returns the number of records that a stage must be expected to process in this JVM before its
+     * Returns the number of records that a stage must have processed in this JVM before its
      * operators are {@linkplain ClassSpecializer specialized}.
      */
     default long getMinSpecializedRecordCount() {
