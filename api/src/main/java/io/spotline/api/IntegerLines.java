@@ -29,7 +29,8 @@ final class IntegerLines {
             }
             long value = convertDigits(word, digitCount);
             index += digitCount;
-            if (digitCount == Long.BYTES && bytes[index] >= '0') {
+            // A test of digitCount would be mispredicted where numbers have up to 8 digits.
+            if (bytes[index] >= '0') {
                 word = ByteArrays.getWord(bytes, index);
                 digitCount = countDigits(word);
                 if (digitCount == 0) {

@@ -41,6 +41,12 @@ final class CopyBudget {
                 FREE_STAGE_BYTES / Math.max(1, task.getTask().getLayout().getTaskCount()));
     }
 
+    /** Returns whether every budget admits all records of {@code type}. */
+    static boolean admitsType(Class<?> type) {
+        int byteCount = HeapSizes.findFixedBytes(type);
+        return byteCount != HeapSizes.VARIABLE_BYTES && byteCount < MIN_LIST_BYTES;
+    }
+
     /**
      * Returns whether the task's next record, {@code record}, is copied.
      *

@@ -19,6 +19,7 @@ public final class CutOperator<T> extends Operator<T> {
 
     private final TaskContext task;
     private final CopyBudget budget;
+    private final boolean copiesAllRecords;
     private final HeapSizes.Estimator estimator;
     private final UnaryOperator<T> copier;
     private final Operator<T> output;
@@ -27,6 +28,7 @@ public final class CutOperator<T> extends Operator<T> {
             TaskContext task, Class<T> type, UnaryOperator<T> copier, Operator<T> output) {
         this.task = task;
         budget = CopyBudget.createBudget(task);
+        copiesAllRecords = CopyBudget.admitsType(type);
         estimator = HeapSizes.getEstimator(type);
         this.copier = copier;
         this.output = output;
@@ -42,7 +44,9 @@ public final class CutOperator<T> extends Operator<T> {
 
     @Override
     public void emit(T record) {
-        if (budget.admitRecord(record, estimator.estimateBytes(record, /* samplesLists= */ true))) {
+        if (copiesAllRecords
+                || budget.admitRecord(
+                        record, estimator.estimateBytes(record, /* samplesLists= */ true))) {
             output.emit(copier.apply(record));
         } else if (budget.isExhausted() && isDivided()) {
             throw task.recordIndivisibility(budget.describeRefusal());

@@ -56,6 +56,9 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     private final @Nullable Function<? super T, ? extends P> createPartial;
     private final BiFunction<A, P, A> addValue;
     private final HeapSizes.Estimator partialEstimator;
+    // These two save a megamorphic call per record each.
+    private final int fixedPartialBytes;
+    private final boolean isPartialImmutable;
     private final KeyEncoder<K, T> keyEncoder;
     private final EntryBuilder entry;
     private final Codec<P> partialCodec;
@@ -113,11 +116,13 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         this.entry = keyEncoder.getEntry();
         this.partialCodec = partialCodec;
         this.partialEstimator = HeapSizes.getEstimator(aggregation.partialType);
+        this.fixedPartialBytes = HeapSizes.findFixedBytes(aggregation.partialType);
         this.partialWriter =
                 context.specializeTemplate(PartialWriter.class, buckets, entry, partialCodec);
         this.partialCopier = aggregation.getPartialCopier.get();
+        this.isPartialImmutable = Copiers.isIdentity(partialCopier);
         // A copy could be large, or differ in its encoding from a value that bypasses the table.
-        this.isDeferring = entry.hasOnlyLongKey() && Copiers.isIdentity(partialCopier);
+        this.isDeferring = entry.hasOnlyLongKey() && isPartialImmutable;
     }
 
     @Override
@@ -145,7 +150,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
                 partialWriter.emit(partial);
             } else {
                 // The table retains the value, and its producer may reuse it.
-                combinePartial(partialCopier.apply(partial));
+                combinePartial(isPartialImmutable ? partial : partialCopier.apply(partial));
             }
         } catch (Throwable cause) {
             throw context.task().recordOperatorFailure(aggregationName, record, cause);
@@ -222,7 +227,10 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         }
         recordCount++;
         if (limitsHeap) {
-            long byteCount = partialEstimator.estimateBytes(partial, /* samplesLists= */ false);
+            long byteCount =
+                    fixedPartialBytes != HeapSizes.VARIABLE_BYTES
+                            ? fixedPartialBytes
+                            : partialEstimator.estimateBytes(partial, /* samplesLists= */ false);
             // Small values that merges retain cannot exceed the limit in MAX_KEY_COUNT keys.
             if (index < 0
                     || fold instanceof Fold.Top

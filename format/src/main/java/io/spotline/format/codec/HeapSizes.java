@@ -21,7 +21,9 @@ public final class HeapSizes {
     private static final int OBJECT_BYTES = 24;
     private static final int FIELD_BYTES = 8;
     private static final int SAMPLE_SIZE = 256;
-    private static final int VARIABLE_BYTES = -1;
+
+    /** See {@link #findFixedBytes}. */
+    public static final int VARIABLE_BYTES = -1;
 
     /** The estimates for the values of one type. */
     @FunctionalInterface
@@ -58,7 +60,7 @@ public final class HeapSizes {
     /**
      * Returns the estimate for every value of {@code type} but null, or {@link #VARIABLE_BYTES}.
      */
-    private static int findFixedBytes(Class<?> type) {
+    public static int findFixedBytes(Class<?> type) {
         if (!type.isRecord()) {
             return methodType(type).unwrap().returnType().isPrimitive()
                     ? OBJECT_BYTES

@@ -28,13 +28,13 @@ final class BitPacking {
         for (int rowBytes = Long.BYTES; rowBytes <= MAX_ROW_BYTES; rowBytes++) {
             if (length % rowBytes == 0) {
                 int rowCount = length / rowBytes;
-                int endOffset = offset + Math.min(rowCount, SAMPLE_ROW_COUNT) * rowBytes;
+                int sampleCount = Math.min(rowCount, SAMPLE_ROW_COUNT);
                 long rowBits = 0;
                 for (int column = (rowBytes - 1) / Long.BYTES; column >= 0; column--) {
                     int start = offset + findColumnOffset(column, rowBytes);
                     rowBits +=
                             Long.bitCount(
-                                    findVaryingBits(source, start, endOffset, rowBytes)
+                                    findVaryingBits(source, start, sampleCount, rowBytes)
                                             & computeOwnedBits(column, rowBytes));
                 }
                 long packedLength = 2L * rowBytes + rowBits * rowCount / Byte.SIZE;
@@ -50,6 +50,7 @@ final class BitPacking {
 
     /** Packs a multiple of {@code rowBytes} into the start of {@code target}; returns its size. */
     static int packRows(byte[] source, int offset, int length, int rowBytes, byte[] target) {
+        int rowCount = length / rowBytes;
         target[0] = (byte) rowBytes;
         System.arraycopy(source, offset, target, 1, rowBytes);
         int position = 1 + 2 * rowBytes;
@@ -57,13 +58,11 @@ final class BitPacking {
             int columnOffset = findColumnOffset(column, rowBytes);
             int start = offset + columnOffset;
             long mask =
-                    findVaryingBits(source, start, offset + length, rowBytes)
+                    findVaryingBits(source, start, rowCount, rowBytes)
                             & computeOwnedBits(column, rowBytes);
             Bytes.putLong(target, 1 + rowBytes + columnOffset, mask);
             if (mask != 0) {
-                position =
-                        packColumn(
-                                source, start, offset + length, rowBytes, mask, target, position);
+                position = packColumn(source, start, rowCount, rowBytes, mask, target, position);
             }
         }
         return position;
@@ -81,19 +80,20 @@ final class BitPacking {
                             & computeOwnedBits(column, rowBytes);
             long constantBits = Bytes.getLong(source, 1 + columnOffset) & ~mask;
             int start = offset + columnOffset;
-            int end = start + rowCount * rowBytes;
             if (mask == 0) {
-                fillColumn(target, start, end, rowBytes, constantBits);
+                fillColumn(target, start, rowCount, rowBytes, constantBits);
             } else {
-                unpackColumn(source, position, mask, constantBits, target, start, end, rowBytes);
+                unpackColumn(
+                        source, position, mask, constantBits, target, start, rowCount, rowBytes);
                 position += (int) (((long) rowCount * Long.bitCount(mask) + 7) >>> 3);
             }
         }
         return rowCount * rowBytes;
     }
 
-    private static void fillColumn(byte[] target, int start, int end, int rowBytes, long word) {
-        for (int index = start; index < end; index += rowBytes) {
+    private static void fillColumn(
+            byte[] target, int start, int rowCount, int rowBytes, long word) {
+        for (int row = 0, index = start; row < rowCount; row++, index += rowBytes) {
             Bytes.putLong(target, index, word);
         }
     }
@@ -105,11 +105,11 @@ final class BitPacking {
             long constantBits,
             byte[] target,
             int start,
-            int end,
+            int rowCount,
             int rowBytes) {
         int bitCount = Long.bitCount(mask);
         long bitOffset = (long) offset * Byte.SIZE;
-        for (int index = start; index < end; index += rowBytes) {
+        for (int row = 0, index = start; row < rowCount; row++, index += rowBytes) {
             int byteOffset = (int) (bitOffset >>> 3);
             int shift = (int) bitOffset & 7;
             long bits = Bytes.getLong(source, byteOffset) >>> shift;
@@ -122,12 +122,18 @@ final class BitPacking {
     }
 
     private static int packColumn(
-            byte[] source, int start, int end, int rowBytes, long mask, byte[] target, int offset) {
+            byte[] source,
+            int start,
+            int rowCount,
+            int rowBytes,
+            long mask,
+            byte[] target,
+            int offset) {
         int bitCount = Long.bitCount(mask);
         long pendingBits = 0;
         int pendingCount = 0;
         int position = offset;
-        for (int index = start; index < end; index += rowBytes) {
+        for (int row = 0, index = start; row < rowCount; row++, index += rowBytes) {
             long bits = Long.compress(Bytes.getLong(source, index), mask);
             pendingBits |= bits << pendingCount;
             if (pendingCount + bitCount >= Long.SIZE) {
@@ -141,10 +147,10 @@ final class BitPacking {
         return position + (pendingCount + 7) / Byte.SIZE;
     }
 
-    private static long findVaryingBits(byte[] source, int start, int end, int rowBytes) {
+    private static long findVaryingBits(byte[] source, int start, int rowCount, int rowBytes) {
         long firstWord = Bytes.getLong(source, start);
         long mask = 0;
-        for (int index = start; index < end; index += rowBytes) {
+        for (int row = 0, index = start; row < rowCount; row++, index += rowBytes) {
             mask |= Bytes.getLong(source, index) ^ firstWord;
         }
         return mask;
