@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class HashJoin<K, T, U> implements Runnable {
     static final int MAX_TABLE_BYTES = 4 << 20;
 
-    private static final int PROBE_BATCH_COUNT = 128;
     private static final int SCALE_BITS = 30;
     private static final int CANCELLATION_POLL_MASK = 4095;
 
@@ -41,7 +40,6 @@ final class HashJoin<K, T, U> implements Runnable {
     private final KeyedStep mergeJoin;
     private final EntryTable<U> table;
     private final EntryList probes;
-    private final int[] firstMatches = new int[PROBE_BATCH_COUNT];
     private int furtherMatchCount;
 
     <R> HashJoin(
@@ -84,7 +82,7 @@ final class HashJoin<K, T, U> implements Runnable {
     }
 
     private void joinBuckets(int firstLeftBucket, int endLeftBucket, int rightBucket) {
-        if (sumRawBytes(right, rightBucket) > MAX_TABLE_BYTES) {
+        if (right.sumRawBytes(rightBucket) > MAX_TABLE_BYTES) {
             left.selectBuckets(firstLeftBucket, endLeftBucket);
             right.selectBuckets(rightBucket, rightBucket + 1);
             mergeJoin.processKeys(gate);
@@ -104,14 +102,16 @@ final class HashJoin<K, T, U> implements Runnable {
     private void probeBucket(int bucket) {
         long width = Positions.KEY_POSITION_COUNT / leftRange.getBucketCount();
         long scale =
-                gate == null ? 0 : (width << SCALE_BITS) / Math.max(1, sumRawBytes(left, bucket));
+                gate == null ? 0 : (width << SCALE_BITS) / Math.max(1, left.sumRawBytes(bucket));
         long scaledPosition = (width * bucket) << SCALE_BITS;
         for (SegmentReader segment : left.getSegments()) {
             while (segment.hasBlockOf(bucket)) {
                 int length = segment.getRawLength();
                 probes.clearEntries();
                 probes.addBlock(segment);
-                for (int index = 0; index < probes.getEntryCount(); index += PROBE_BATCH_COUNT) {
+                for (int index = 0;
+                        index < probes.getEntryCount();
+                        index += EntryTable.MAX_PROBE_COUNT) {
                     probeBatch(index, scaledPosition, scale);
                 }
                 scaledPosition += scale * length;
@@ -120,10 +120,15 @@ final class HashJoin<K, T, U> implements Runnable {
     }
 
     private void probeBatch(int startIndex, long scaledPosition, long scale) {
-        int endIndex = Math.min(startIndex + PROBE_BATCH_COUNT, probes.getEntryCount());
-        table.findFirstEntries(probes, startIndex, endIndex, firstMatches);
-        for (int index = startIndex; index < endIndex; index++) {
-            int match = firstMatches[index - startIndex];
+        int count = Math.min(EntryTable.MAX_PROBE_COUNT, probes.getEntryCount() - startIndex);
+        int candidateCount = table.findFirstEntries(probes, startIndex, count);
+        // Visiting only the candidates saves a mispredicted branch per probe.
+        boolean visitsAll = !join.ignoresUnmatched();
+        int visitCount = visitsAll ? count : candidateCount;
+        for (int visitIndex = 0; visitIndex < visitCount; visitIndex++) {
+            int probe = visitsAll ? visitIndex : table.getCandidate(visitIndex);
+            int index = startIndex + probe;
+            int match = table.getFirstEntry(probe);
             boolean hasResults =
                     match == EntryTable.NO_ENTRY
                             ? !join.ignoresUnmatched()
@@ -161,13 +166,5 @@ final class HashJoin<K, T, U> implements Runnable {
         return table.retainsValues()
                 ? table.getRetainedValue(index)
                 : rightCodec.decode(table.openValue(index));
-    }
-
-    private static long sumRawBytes(GroupReader input, int bucket) {
-        long rawBytes = 0;
-        for (SegmentReader segment : input.getSegments()) {
-            rawBytes += segment.sumRawLengths(bucket);
-        }
-        return rawBytes;
     }
 }

@@ -50,8 +50,9 @@ final class EntryBatch {
         entries.addBlock(segment);
     }
 
-    void addEntry(byte[] source, int offset, int length) {
-        entries.addEntry(source, offset, length);
+    /** Returns the number of entries in the range. */
+    int addEntries(byte[] source, int offset, int length) {
+        return entries.addEntries(source, offset, length);
     }
 
     void sortEntries() {

@@ -105,24 +105,39 @@ public final class EntryBuilder {
     public void endValue() {
         byte[] data = writer.getBuffer();
         int endOffset = writer.getPosition();
-        int offset = CONTENT_OFFSET;
-        int keySlot = 0;
+        if (layout.hasLongKey() && !layout.hasOrder()) {
+            entryOffset = prependLongKey(keyWord, data, CONTENT_OFFSET, endOffset);
+            return;
+        }
+        int offset = CONTENT_OFFSET - Long.BYTES;
         if (layout.hasLongKey()) {
-            keySlot = layout.hasOrder() ? 0 : findKeySlot(keyWord, data, CONTENT_OFFSET, endOffset);
-            if (keySlot == 0) {
-                offset -= Long.BYTES;
-                Bytes.putLong(data, offset, keyWord);
-            }
+            Bytes.putLong(data, offset, keyWord);
         } else {
-            offset = prependLength(data, offset, keyLength, EntryLayout.EXTENDED_KEY_LENGTH, 0);
+            offset =
+                    prependLength(
+                            data, CONTENT_OFFSET, keyLength, EntryLayout.EXTENDED_KEY_LENGTH, 0);
         }
         entryOffset =
-                prependLength(
-                        data,
-                        offset,
-                        endOffset - offset,
-                        EntryLayout.EXTENDED_LENGTH,
-                        keySlot << EntryLayout.LENGTH_BITS);
+                prependLength(data, offset, endOffset - offset, EntryLayout.EXTENDED_LENGTH, 0);
+    }
+
+    /**
+     * Completes an entry without an order, in the {@code CONTENT_OFFSET} bytes before its value,
+     * and returns its offset.
+     */
+    static int prependLongKey(long key, byte[] data, int valueOffset, int endOffset) {
+        int keySlot = findKeySlot(key, data, valueOffset, endOffset);
+        int offset = valueOffset;
+        if (keySlot == 0) {
+            offset -= Long.BYTES;
+            Bytes.putLong(data, offset, key);
+        }
+        return prependLength(
+                data,
+                offset,
+                endOffset - offset,
+                EntryLayout.EXTENDED_LENGTH,
+                keySlot << EntryLayout.LENGTH_BITS);
     }
 
     public long getPrefix() {
@@ -167,7 +182,7 @@ public final class EntryBuilder {
     }
 
     /** Returns 1 + the index of the value's word that equals {@code key}, or 0 without one. */
-    static int findKeySlot(long key, byte[] data, int valueOffset, int endOffset) {
+    private static int findKeySlot(long key, byte[] data, int valueOffset, int endOffset) {
         int wordCount = Math.min((endOffset - valueOffset) >> 3, MAX_KEY_SLOT);
         if (wordCount > 0 && Bytes.getLong(data, valueOffset) == key) {
             return 1;

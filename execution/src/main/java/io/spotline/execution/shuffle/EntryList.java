@@ -30,6 +30,8 @@ public final class EntryList {
     // The distances from the start of every entry to its long key and to its value.
     int keyDistance = NO_DISTANCE;
     int valueDistance = NO_DISTANCE;
+    // The length of every entry with a long key, which saves the cache miss for an offset.
+    private int commonLength = NO_DISTANCE;
 
     private final ByteReader reader = new ByteReader();
 
@@ -44,7 +46,7 @@ public final class EntryList {
     }
 
     public int getEntryOffset(int index) {
-        return (int) buffers.offsets[index];
+        return commonLength != NO_DISTANCE ? index * commonLength : (int) buffers.offsets[index];
     }
 
     /** Returns a reader at the value of an entry. */
@@ -59,6 +61,16 @@ public final class EntryList {
         return reader;
     }
 
+    boolean hasEqualKey(int index, EntryList other, int otherIndex) {
+        int offset = getEntryOffset(index);
+        if (keyDistance != NO_DISTANCE) {
+            return layout.computePrefix(Bytes.getLong(buffers.data, offset + keyDistance))
+                    == other.buffers.prefixes[otherIndex];
+        }
+        return layout.hasEqualKeys(
+                buffers.data, offset, other.buffers.data, other.getEntryOffset(otherIndex));
+    }
+
     public void clearEntries() {
         dataLength = 0;
         entryCount = 0;
@@ -67,14 +79,13 @@ public final class EntryList {
     public void addBlock(SegmentReader segment) {
         int length = segment.getRawLength();
         segment.readBlock(reserveData(length), dataLength);
-        int previousCount = entryCount;
-        indexEntries(dataLength + length);
-        context.countInputRecords(entryCount - previousCount);
+        context.countInputRecords(indexEntries(dataLength + length));
     }
 
-    void addEntry(byte[] source, int offset, int length) {
+    /** Returns the number of entries in the range. */
+    int addEntries(byte[] source, int offset, int length) {
         System.arraycopy(source, offset, reserveData(length), dataLength, length);
-        indexEntries(dataLength + length);
+        return indexEntries(dataLength + length);
     }
 
     private byte[] reserveData(int length) {
@@ -85,7 +96,9 @@ public final class EntryList {
         return buffers.data;
     }
 
-    private void indexEntries(int endOffset) {
+    /** Returns the number of new entries. */
+    private int indexEntries(int endOffset) {
+        int previousCount = entryCount;
         while (dataLength < endOffset) {
             if (entryCount == buffers.offsets.length) {
                 buffers.offsets = Arrays.copyOf(buffers.offsets, entryCount + entryCount / 2);
@@ -97,6 +110,7 @@ public final class EntryList {
                 indexEncodedKeys(endOffset);
             }
         }
+        return entryCount - previousCount;
     }
 
     private void indexEncodedKeys(int endOffset) {
@@ -129,6 +143,7 @@ public final class EntryList {
         recordDistances(
                 distance,
                 layout.hasOrder() ? NO_DISTANCE : layout.findValue(data, offset) - offset);
+        commonLength = count == 0 || commonLength == length ? length : NO_DISTANCE;
         long header = Bytes.getLong(data, offset);
         long headerMask = EntryLayout.computeHeaderMask(data, offset);
         do {

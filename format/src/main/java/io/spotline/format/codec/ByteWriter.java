@@ -55,6 +55,12 @@ public final class ByteWriter {
         this.position = position;
     }
 
+    /** Extends the content by undefined bytes. */
+    public void skipBytes(int byteCount) {
+        reserveBytes(byteCount);
+        position += byteCount;
+    }
+
     public static void checkRecordSize(long byteCount) {
         if (byteCount > MAX_RECORD_BYTES) {
             throw new UnsupportedDataException(

@@ -47,20 +47,6 @@ public final class Bytes {
         LONGS.set(bytes, offset, value);
     }
 
-    /** Like {@link System#arraycopy} between two arrays, without its call for a few words. */
-    public static void copyBytes(
-            byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
-        if (length < Long.BYTES || length > 3 * Long.BYTES) {
-            System.arraycopy(source, sourceOffset, target, targetOffset, length);
-            return;
-        }
-        int last = length - Long.BYTES;
-        int middle = Math.min(Long.BYTES, last);
-        putLong(target, targetOffset, getLong(source, sourceOffset));
-        putLong(target, targetOffset + middle, getLong(source, sourceOffset + middle));
-        putLong(target, targetOffset + last, getLong(source, sourceOffset + last));
-    }
-
     /** Writes a varint, overwriting 8 bytes, and returns the offset after the varint. */
     public static int putVarint(byte[] bytes, int offset, int value) {
         int additionalBytes = computeVarintSize(value) - 1;
