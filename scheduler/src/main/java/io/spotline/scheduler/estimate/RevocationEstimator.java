@@ -40,9 +40,13 @@ public final class RevocationEstimator {
 
     private static final double RECENT_WINDOW_FRACTION = 0.15;
 
-    /** The prior: one half-fleet burst per job, and one silent loss per ten worker lifetimes. */
+    /**
+     * The prior: bursts of half the fleet take as many workers as single losses do, and come at
+     * most once per job. It fades with each job.
+     */
     private static final double PRIOR_BURST_FRACTION = 0.5;
 
+    /** The prior of silent losses is one per this many worker lifetimes. */
     private static final double PRIOR_JOBS_PER_LOSS = 10;
 
     /** The number of recent losses that weigh as much as the long-term rate. */
@@ -346,18 +350,11 @@ public final class RevocationEstimator {
         // A drain saves the data in use, but not all that a rebuild would read.
         double observedBurstCount =
                 totals.getUnannouncedBurstCount() + 0.5 * totals.getAnnouncedBurstCount();
-        // The prior fades with each job, and while the fleet loses fewer workers than the prior's
-        // rate.
+        double lossRate =
+                (1 + announcedCount + unannouncedCount + pendingLosses.size()) / exposureSeconds;
         double burstCount =
                 observedBurstCount
-                        + Math.min(
-                                        1,
-                                        (1
-                                                        + announcedCount
-                                                        + unannouncedCount
-                                                        + unclassifiedLosses.size())
-                                                / (exposureSeconds
-                                                        / (PRIOR_JOBS_PER_LOSS * jobSeconds)))
+                        + Math.min(1, lossRate * jobSeconds / PRIOR_BURST_FRACTION)
                                 / (1 + totals.getJobCount());
         double burstFraction =
                 (totals.getBurstShareSum() + PRIOR_BURST_FRACTION)

@@ -18,6 +18,9 @@ final class StageClasses {
     /** A stage is small if its data is less than this fraction of the largest stage's. */
     private static final double SMALL_FRACTION = 1.0 / 16;
 
+    /** The CPU time in which the engine fetches, merges, decodes and writes one raw byte. */
+    private static final double SHUFFLE_SECONDS_PER_BYTE = 40e-9;
+
     private enum StageClass {
         /** Reads much data from the store, which it also decompresses and parses. */
         LARGE_SOURCE(2),
@@ -47,6 +50,10 @@ final class StageClasses {
 
     private final Map<StageClass, Double> secondsByClass = new EnumMap<>(StageClass.class);
     private final Map<StageClass, Double> stageCountsByClass = new EnumMap<>(StageClass.class);
+
+    /** The part of the time of {@link StageClass#LARGE} stages that the job's functions take. */
+    private final double functionFraction;
+
     private double sampleSeconds;
     private double sampleWeight;
 
@@ -98,6 +105,29 @@ final class StageClasses {
                                             ? StageClass.LARGE_NARROW
                                             : StageClass.LARGE;
         }
+        functionFraction = estimateFunctionFraction(inputBytes);
+    }
+
+    private double estimateFunctionFraction(double[] inputBytes) {
+        double computeSeconds = 0;
+        double shuffleSeconds = 0;
+        for (StageRun stage : job.stages.getPlanStages()) {
+            if (stage.results.count > 0 && classesByStage[stage.index] == StageClass.LARGE) {
+                computeSeconds += stage.results.computeMicros / 1e6;
+                shuffleSeconds +=
+                        SHUFFLE_SECONDS_PER_BYTE
+                                * inputBytes[stage.index]
+                                * stage.results.getFinishedFraction();
+            }
+        }
+        return Math.max(0, computeSeconds - shuffleSeconds) / (1e-9 + computeSeconds);
+    }
+
+    /** Functions take as long behind a narrow input as behind a shuffle. */
+    private double getPriorWeight(StageClass stageClass) {
+        return stageClass == StageClass.LARGE_NARROW
+                ? Math.max(stageClass.priorWeight, functionFraction)
+                : stageClass.priorWeight;
     }
 
     private static double findInputBytes(StageRun stage, double[] outputBytes) {
@@ -132,7 +162,7 @@ final class StageClasses {
         secondsByClass.merge(stageClass, seconds, Double::sum);
         stageCountsByClass.merge(stageClass, finishedFraction, Double::sum);
         sampleSeconds += seconds;
-        sampleWeight += finishedFraction * stageClass.priorWeight;
+        sampleWeight += finishedFraction * getPriorWeight(stageClass);
     }
 
     /**
@@ -147,7 +177,7 @@ final class StageClasses {
                 StageClass stageClass = classesByStage[stage.index];
                 double priorSeconds =
                         Math.max(
-                                stageClass.priorWeight * sampleSeconds / sampleWeight,
+                                getPriorWeight(stageClass) * sampleSeconds / sampleWeight,
                                 networkSecondsPerByte * estimateShuffledBytes(stage));
                 seconds +=
                         (secondsByClass.getOrDefault(stageClass, 0.0) + priorSeconds)

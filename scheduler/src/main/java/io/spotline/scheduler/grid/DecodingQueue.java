@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /**
  * The files that wait for a free decoder. The files of one row have the same decoders, so a pass
@@ -45,9 +46,9 @@ final class DecodingQueue {
 
     /**
      * Offers each row's files to {@code fileHandler} until it declines one, which stays queued. The
-     * grids that match {@code urgencyFilter} go first, and later stages before earlier ones.
+     * grids with the lowest rank go first, and later stages before earlier ones.
      */
-    void offerFiles(Predicate<StageGrid> urgencyFilter, Predicate<Partition> fileHandler) {
+    void offerFiles(ToIntFunction<StageGrid> getRank, Predicate<Partition> fileHandler) {
         if (filesByRow.isEmpty()) {
             return;
         }
@@ -55,8 +56,8 @@ final class DecodingQueue {
                 filesByRow.entrySet().stream()
                         .sorted(
                                 Map.Entry.comparingByKey(
-                                        Comparator.<GridRow, Boolean>comparing(
-                                                        row -> !urgencyFilter.test(row.grid))
+                                        Comparator.<GridRow>comparingInt(
+                                                        row -> getRank.applyAsInt(row.grid))
                                                 .thenComparingInt(row -> -row.grid.stage.index)))
                         .toList();
         for (Map.Entry<GridRow, Set<Partition>> entry : entries) {

@@ -41,6 +41,14 @@ import java.util.stream.Stream;
 public final class ShardRepairer implements JobListener {
     private static final int MAX_DECODINGS_PER_WORKER = 2;
 
+    /**
+     * A decoding waits for its slowest relay, so a worker runs more of those that tasks wait for,
+     * while their files take up to {@link #MAX_AWAITED_DECODING_BYTES}.
+     */
+    private static final int MAX_AWAITED_DECODINGS_PER_WORKER = 12;
+
+    private static final long MAX_AWAITED_DECODING_BYTES = 64L << 20;
+
     /** After that, a file's missing shards wait for another change of its row's relays. */
     private static final int MAX_FAILED_SEND_COUNT = 3;
 
@@ -136,7 +144,9 @@ public final class ShardRepairer implements JobListener {
                 repairFiles(grid, shardCount, entry.getValue());
             }
         }
-        decodingQueue.offerFiles(grid -> isInUse(grid.stage), this::tryStartDecoding);
+        decodingQueue.offerFiles(
+                grid -> grid.stage.hasActiveReader() ? 0 : grid.stage.isFrontier() ? 1 : 2,
+                this::tryStartDecoding);
         if (decodingQueue.findMaxWaitingFraction(grid -> isInUse(grid.stage))
                 > MIN_BURST_FRACTION) {
             backgroundRepairMicros = outbox.getNowMicros() + BURST_REPAIR_DELAY_MICROS;
@@ -314,10 +324,15 @@ public final class ShardRepairer implements JobListener {
     }
 
     private Optional<WorkerState> chooseDecoder(Stream<WorkerState> workers, Partition file) {
+        int maxCount =
+                file.stage.hasActiveReader()
+                        ? Math.clamp(
+                                MAX_AWAITED_DECODING_BYTES / (1 + file.storedBytes),
+                                MAX_DECODINGS_PER_WORKER,
+                                MAX_AWAITED_DECODINGS_PER_WORKER)
+                        : MAX_DECODINGS_PER_WORKER;
         return workers.filter(
-                        worker ->
-                                canDecode(worker, file)
-                                        && countDecodings(worker) < MAX_DECODINGS_PER_WORKER)
+                        worker -> canDecode(worker, file) && countDecodings(worker) < maxCount)
                 .min(
                         Comparator.<WorkerState, Boolean>comparing(
                                         worker -> worker.isCold(outbox.getNowMicros()))

@@ -2,6 +2,7 @@ package io.spotline.scheduler.lineage;
 
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.StageKey;
+import io.spotline.scheduler.model.Edge;
 import io.spotline.scheduler.model.GridRow;
 import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells readers where partitions are. All subscribers of a stage share one table and the same
  * deltas. A delta is sent at once when an advertised holder is gone or a lost partition is back.
- * Second holders that the table lacks, and the holders of striped files, follow in batches, and
- * further copies cause no traffic.
+ * Second holders that the table lacks, and the holders of files that are read from relays, follow
+ * in batches, and further copies cause no traffic.
  */
 public final class LocationPublisher implements JobListener {
     /** Limits the deltas that only add second holders to 200 messages per second and stage. */
@@ -116,7 +117,10 @@ public final class LocationPublisher implements JobListener {
                         && canAdvertise(partition, partition.primaryHolder)
                         && (partition.alternateHolder == null
                                 || canAdvertise(partition, partition.alternateHolder));
-        if (!isCurrent && partition.codeword == null) {
+        boolean isReadFromRelays =
+                partition.codeword != null
+                        && partition.stage.outputEdges.stream().allMatch(Edge::isShuffle);
+        if (!isCurrent && !isReadFromRelays) {
             updateRow(partition);
         } else if (!isCurrent
                 || (partition.alternateHolder == null && partition.holders.size() == 2)) {

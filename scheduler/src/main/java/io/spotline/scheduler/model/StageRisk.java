@@ -6,6 +6,9 @@ public final class StageRisk {
     public final HazardRisk burst = new HazardRisk();
     public final HazardRisk totalLoss = new HazardRisk();
 
+    /** The expected time for which the stage's present protection is maintained. */
+    public double horizonSeconds;
+
     /** The total time for which all tasks of a consumer have waited for lost partitions. */
     public double blockingSeconds;
 

@@ -4,11 +4,13 @@ import io.spotline.scheduler.model.HazardRisk;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.StageRisk;
 import io.spotline.scheduler.model.StageRun;
+import java.util.List;
 import java.util.Objects;
 
 /** Estimates for how long a loss of workers would make the job read each stage again. */
 final class Exposures {
     private static final double MAX_STAGE_LENGTH_FACTOR = 4;
+    private static final int MAX_LEVEL_COUNT = 32;
 
     private Exposures() {}
 
@@ -22,10 +24,14 @@ final class Exposures {
             risk.exposureSeconds = stage.branch == null ? 0 : estimateBranchSeconds(stage, model);
         }
         if (stage.branch != null) {
+            stage.risk.horizonSeconds = stage.risk.burst.exposureSeconds;
             return;
         }
+        double consumerHorizonSeconds = 0;
         for (StageRun consumer : stage.consumers) {
             if (consumer.lineage.retainsInputs) {
+                consumerHorizonSeconds =
+                        Math.max(consumerHorizonSeconds, consumer.risk.horizonSeconds);
                 double readSeconds = estimateReadSeconds(stage, consumer, model);
                 for (Hazard hazard : Hazard.ALL) {
                     double seconds = readSeconds + estimateRebuildExposure(stage, consumer, hazard);
@@ -36,6 +42,11 @@ final class Exposures {
                 }
             }
         }
+        // An exposure is weighted by the probability of a rebuild, but repairs run all the time.
+        stage.risk.horizonSeconds =
+                Math.max(
+                        stage.risk.burst.exposureSeconds,
+                        stage.isFrontier() || stage.hasActiveReader() ? 0 : consumerHorizonSeconds);
     }
 
     private static void addExposure(HazardRisk risk, StageRun consumer, double seconds) {
@@ -84,12 +95,40 @@ final class Exposures {
                         workSeconds,
                         model.meanStageSeconds(),
                         MAX_STAGE_LENGTH_FACTOR * model.meanStageSeconds());
+        if (stage.job.deferral.isDeferred(consumer)) {
+            return model.remainingSeconds();
+        }
         // A stage that has been in use for long is likely to stay in use about as long again.
         double ageSeconds =
                 stage.isCompleted() ? (model.nowMicros() - stage.progress.endMicros) / 1e6 : 0;
         return Math.max(
                 Math.max(workSeconds, ageSeconds),
-                stageSeconds * Math.max(1, stage.depth - consumer.depth));
+                stageSeconds * countPendingLevels(stage, consumer));
+    }
+
+    /**
+     * Returns the length of the longest chain of incomplete stages that ends in {@code consumer}.
+     */
+    private static int countPendingLevels(StageRun stage, StageRun consumer) {
+        int levelCount = 1;
+        List<StageRun> level = List.of(consumer);
+        while (levelCount < Math.min(MAX_LEVEL_COUNT, stage.depth - consumer.depth)) {
+            level =
+                    level.stream()
+                            .flatMap(other -> other.inputs.stream())
+                            .filter(
+                                    input ->
+                                            input != stage
+                                                    && !input.isCompleted()
+                                                    && !input.isUnused())
+                            .distinct()
+                            .toList();
+            if (level.isEmpty()) {
+                break;
+            }
+            levelCount++;
+        }
+        return levelCount;
     }
 
     /**

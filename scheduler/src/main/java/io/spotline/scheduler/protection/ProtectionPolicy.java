@@ -152,15 +152,15 @@ final class ProtectionPolicy {
                         : workerCount >= MIN_GRID_WORKER_COUNT
                                 && costs.size.storedBytes()
                                         >= MIN_GRID_BYTES_PER_WORKER * workerCount;
-        boolean isShuffleHop =
-                !stage.isCompleted() && stage.outputEdges.stream().allMatch(Edge::isShuffle);
+        boolean isShuffle = stage.outputEdges.stream().anyMatch(Edge::isShuffle);
+        boolean isShuffleHop = isShuffle && !stage.isCompleted();
         // Shards that are no hop of a shuffle can wait for the stage's measured size.
         boolean isProtectionOnly =
                 policy.isAdaptive()
                         && stage.branch == null
                         && stage.results.count > 0
                         && stage.isFrontier()
-                        && stage.outputEdges.stream().noneMatch(Edge::isShuffle);
+                        && !isShuffle;
         boolean mayHaveGrid =
                 policy != PolicyKind.ADAPTIVE_DIRECT && policy.getFixedCopyCount() == 0;
         return mayHaveGrid && isLargeEnough && (isShuffleHop || isProtectionOnly)

@@ -30,9 +30,6 @@ final class StageCosts {
     /** The time for which the readers of a direct stage wait for a lost holder. */
     private static final double HOLDER_STALL_SECONDS = 0.2;
 
-    /** The time by which the decoding of a lost file delays the end of a narrow consumer. */
-    private static final double DECODING_STALL_SECONDS = 0.1;
-
     /** A cascade is expected to continue for this multiple of its time so far. */
     private static final double CASCADE_WEIGHT = 2;
 
@@ -54,7 +51,9 @@ final class StageCosts {
     /** A level of a striped rebuild also waits for decoding, refills and new JVMs. */
     private static final double MAX_REFILL_SECONDS = 6;
 
-    /** Shards cannot be withdrawn, so they must pay at this multiple of an assumed network cost. */
+    /**
+     * Shards, and copies beyond the second, must pay at this multiple of an assumed network cost.
+     */
     private static final double UNMEASURED_COST_FACTOR = 10;
 
     final StageRun stage;
@@ -124,7 +123,7 @@ final class StageCosts {
                                             fileCount,
                                             Math.max(
                                                     estimateRepairSeconds(actual),
-                                                    stage.risk.burst.exposureSeconds / 2))));
+                                                    stage.risk.horizonSeconds / 2))));
         }
     }
 
@@ -221,9 +220,10 @@ final class StageCosts {
                 computeMissingFactor(protection)
                         + (protection.getStoredFactor() > 1 ? protection.getStoredFactor() : 0)
                                 * model.losses().getAttritionRate()
-                                * getOutlook(Hazard.BURST).exposureSeconds();
+                                * (stage.risk.horizonSeconds + productionSeconds / 2);
         if (!protection.isCoded()) {
-            return factor * priceCopy();
+            double furtherFactor = Math.clamp(protection.copyCount() - 2, 0, factor);
+            return (factor + (getUncertaintyFactor() - 1) * furtherFactor) * priceCopy();
         }
         // Shards that no result waits for are sent in batches.
         double batchCount =
@@ -235,9 +235,13 @@ final class StageCosts {
         if (!target.isCoded()) {
             seconds -= model.priceRequests(savedReadCount);
         }
+        return getUncertaintyFactor() * seconds;
+    }
+
+    private double getUncertaintyFactor() {
         return model.isNetworkMeasured() || !stage.job.policy.makesCopies()
-                ? seconds
-                : UNMEASURED_COST_FACTOR * seconds;
+                ? 1
+                : UNMEASURED_COST_FACTOR;
     }
 
     /**
@@ -246,7 +250,10 @@ final class StageCosts {
      * so the busier that worker is with traffic. A lost holder briefly delays all direct readers.
      */
     private double estimateStallSeconds(Protection protection) {
-        if (!protection.isCoded() || target.isCoded() || !stage.job.policy.makesCopies()) {
+        if (!protection.isCoded()
+                || target.isCoded()
+                || savedReadCount <= 0
+                || !stage.job.policy.makesCopies()) {
             return 0;
         }
         double refillSeconds = model.priceBytes(size.storedBytes());
@@ -258,11 +265,7 @@ final class StageCosts {
         return model.losses().getAttritionRate()
                 * model.getWorkerCount()
                 * (Math.max(workSeconds, model.meanStageSeconds()) * relaySeconds
-                        + (savedReadCount > 0
-                                ? -workSeconds * HOLDER_STALL_SECONDS
-                                : stage.consumers.size()
-                                        * DECODING_STALL_SECONDS
-                                        * model.meanStageSeconds()));
+                        - workSeconds * HOLDER_STALL_SECONDS);
     }
 
     /**

@@ -35,6 +35,14 @@ class RevocationEstimatorTest {
         assertThat(estimator.estimateRates().unannouncedRate()).isBetween(0.003, 0.006);
     }
 
+    /** The fleet loses one worker in 500 s, so bursts of half of it are expected every 250 s. */
+    @Test
+    void expectsNoMoreBurstsThanSingleLossesSuggestWhenTheForecastIsShort() {
+        observeLosses(30, 6, 50);
+
+        assertThat(estimator.estimateRates().burstRate()).isBetween(1 / 500.0, 1 / 250.0);
+    }
+
     @ParameterizedTest
     @CsvSource({"20, 1", "20, 290", "50, 60", "80, 1", "80, 300"})
     void recognizesOneBurst(int lossCount, int durationSeconds) {

@@ -83,6 +83,13 @@ class ProtectionPolicyTest {
     }
 
     @Test
+    void stripesAShuffleThatAlsoHasANarrowReader() {
+        job = createJob(InputKind.INPUT_KIND_SHUFFLE, InputKind.INPUT_KIND_NARROW);
+
+        assertThat(chooseOnWorkers().isCoded()).isTrue();
+    }
+
+    @Test
     void staysWithinTheDiskBudget() {
         workerCount = 10;
         // 15% of it holds three copies.
@@ -176,7 +183,8 @@ class ProtectionPolicyTest {
         return new StageCosts(job.stages.get(1), model);
     }
 
-    private static JobRun createJob(InputKind inputKind) {
+    /** Each of {@code furtherKinds} adds a reader of the second stage. */
+    private static JobRun createJob(InputKind inputKind, InputKind... furtherKinds) {
         JobSubmitted.Builder submission = JobSubmitted.newBuilder();
         submission.getGraphBuilder().addStagesBuilder();
         for (int inputIndex = 0; inputIndex < 2; inputIndex++) {
@@ -186,6 +194,14 @@ class ProtectionPolicyTest {
                     .addInputsBuilder()
                     .setStageIndex(inputIndex)
                     .setKind(inputKind);
+        }
+        for (InputKind kind : furtherKinds) {
+            submission
+                    .getGraphBuilder()
+                    .addStagesBuilder()
+                    .addInputsBuilder()
+                    .setStageIndex(1)
+                    .setKind(kind);
         }
         JobRun job = new JobRun(1, submission.build(), 0);
         PartitionInfo result =

@@ -3,6 +3,7 @@ package io.spotline.testbed.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.scheduler.PolicyKind;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,13 +28,18 @@ class LayoutChoiceTest {
                         ControlProfile.FULL_SIZE,
                         3600);
 
+        // A fleet that has never lost a worker would need no protection.
+        RevocationStatistics statistics =
+                RevocationStatistics.newBuilder()
+                        .setUnannouncedBurstCount(1)
+                        .setBurstShareSum(0.5)
+                        .setObservedSeconds(100)
+                        .build();
+
         JobReport report =
                 new Simulation(
                                 baseline.withTrial(
-                                        PolicyKind.ADAPTIVE,
-                                        baseline.trace(),
-                                        baseline.statistics(),
-                                        1))
+                                        PolicyKind.ADAPTIVE, baseline.trace(), statistics, 1))
                         .runJob()
                         .report();
 
