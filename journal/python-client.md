@@ -34,3 +34,19 @@ The task therefore walks the keys from the first, up to its try number, and stop
 A URL for each job would let any submission make a coordinator send requests, and would put the URL's secret in the decision log. The operator sets one for the cluster instead.
 Repeating all ends that are not yet cleaned after a failover would repeat up to 72 hours of them, so the leader replicates the sequence of the last delivered end.
 The metrics by name come from the retained reports. A summary of their own would outlive 1,000 further jobs, but needs a bound on the names; `max_over_time` in the rule does the same.
+
+## Measured
+
+A temporary cluster with `--cores=4`, on a machine at a load average of 80; three runs.
+
+| Step | Seconds |
+| --- | --- |
+| `connect()` | 3.4 to 3.7 |
+| The first `SELECT $i` to Arrow | 1.8 to 2.0 |
+| The median of the next ten | 0.32 to 0.37 |
+| Reading 5 million rows: 91 MB of Parquet in 1,024 files, 221 MB as Arrow | 3.5 to 3.6 the first time, and 1.9 to 2.2 again |
+
+The download alone takes 1.1 s, one request for each file; the rest is the opening and decoding of small files. Decoding without threads or prefetching read that result again in 1.5 to 1.8 s.
+It is not used, because it would decode a large file on one core (not measured). Fewer, larger files would help both parts.
+
+pyarrow's `to_pandas` selects nullable types by column name, and failed on `SELECT 1 AS a, 'x' AS a`; the columns are renamed for the conversion.
