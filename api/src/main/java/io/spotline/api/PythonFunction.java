@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  *     {@code interpreter} and at {@link #MAX_BATCH_BYTES}
  */
 public record PythonFunction(String definition, Command interpreter, int batchRowCount) {
-    /** A batch is on the heap. At this size, its process costs less than its rows' conversion. */
+    /** At this size, a batch's process costs less than its rows' conversion. */
     public static final long MAX_BATCH_BYTES = 16 << 20;
 
     private static final Pattern DEFINITION =

@@ -18,16 +18,22 @@ import org.jspecify.annotations.Nullable;
  * io.spotline.execution.task.ClassSpecializer} template.
  */
 final class BatchFunctionOperator<T, R> extends Operator<T> implements Closeable {
+    /** A batch is sent in messages of this size, which stay in the CPU's cache. */
+    private static final int MESSAGE_BYTES = 256 << 10;
+
     private final OperatorContext context;
     private final BatchFunction<T, R> function;
     private final BatchGate gate;
     private final BatchWriter<T> writer;
     private final BatchReader<R> reader;
-    private final int maxRowCount;
-    private final long maxBytes;
     private final Operator<R> output;
+    private final HashStream64 batchDigest = Hashing.xxh3_64().hashStream();
     private @Nullable Interpreter interpreter;
     private long batchIndex;
+
+    // What the current batch may have beyond its sent messages.
+    private int remainingRowCount;
+    private long remainingBytes;
 
     BatchFunctionOperator(
             OperatorContext context, BatchFunction<T, R> function, Operator<R> output) {
@@ -37,8 +43,7 @@ final class BatchFunctionOperator<T, R> extends Operator<T> implements Closeable
         gate = new BatchGate(context);
         writer = function.getArrowInputType().createWriter();
         reader = function.getArrowResultType().createReader();
-        maxRowCount = function.python().batchRowCount();
-        maxBytes = function.getCommand().batchBytes();
+        resetBatch();
         context.task().registerResource(this);
     }
 
@@ -52,16 +57,18 @@ final class BatchFunctionOperator<T, R> extends Operator<T> implements Closeable
         } catch (Throwable cause) {
             throw context.recordFailure(record, cause);
         }
-        if (writer.getRowCount() >= maxRowCount || writer.getValueBytes() >= maxBytes) {
-            finishBatch();
+        long valueBytes = writer.getValueBytes();
+        boolean isFull = writer.getRowCount() >= remainingRowCount || valueBytes >= remainingBytes;
+        if (isFull || valueBytes >= MESSAGE_BYTES) {
+            sendRows(/* endsBatch= */ isFull);
         }
     }
 
     @Override
     public void finishInput() {
         gate.finishInput();
-        if (writer.getRowCount() > 0) {
-            finishBatch();
+        if (writer.getRowCount() > 0 || remainingRowCount < function.python().batchRowCount()) {
+            sendRows(/* endsBatch= */ true);
         }
         if (interpreter != null) {
             InterpreterPool.getPool(context.task()).releaseInterpreter(interpreter);
@@ -69,34 +76,54 @@ final class BatchFunctionOperator<T, R> extends Operator<T> implements Closeable
         }
     }
 
-    private void finishBatch() {
+    private void resetBatch() {
+        remainingRowCount = function.python().batchRowCount();
+        remainingBytes = function.getCommand().batchBytes();
+        batchDigest.reset();
+    }
+
+    private void sendRows(boolean endsBatch) {
+        remainingRowCount -= writer.getRowCount();
+        remainingBytes -= writer.getValueBytes();
         List<MessagePart> message = writer.takeMessage();
-        HashStream64 digest = Hashing.xxh3_64().hashStream();
         for (MessagePart part : message) {
-            digest.putBytes(part.array(), 0, part.length());
-        }
-        gate.digestInput(Longs.toByteArray(digest.getAsLong()));
-        gate.endBatch();
-        long seed =
-                digest.putInt(context.task().getPartitionIndex()).putLong(batchIndex++).getAsLong();
-        if (!gate.isBatchAdmitted()) {
-            return;
+            batchDigest.putBytes(part.array(), 0, part.length());
         }
         try {
-            callFunction(message, seed);
+            if (gate.isBatchAdmitted()) {
+                getInterpreter().writeMessage(message);
+            }
+            if (endsBatch) {
+                finishBatch();
+            }
         } catch (Throwable cause) {
             throw CommandDirectory.recordFailure(
                     context, interpreter == null ? null : interpreter.getDirectory(), cause);
         }
     }
 
-    private void callFunction(List<MessagePart> message, long seed) throws IOException {
+    private Interpreter getInterpreter() throws IOException {
         if (interpreter == null) {
             interpreter =
                     InterpreterPool.getPool(context.task()).takeInterpreter(context, function);
         }
-        Interpreter current = interpreter;
-        current.startBatch(message, seed);
+        return interpreter;
+    }
+
+    private void finishBatch() throws IOException {
+        gate.digestInput(Longs.toByteArray(batchDigest.getAsLong()));
+        gate.endBatch();
+        long seed =
+                batchDigest
+                        .putInt(context.task().getPartitionIndex())
+                        .putLong(batchIndex++)
+                        .getAsLong();
+        resetBatch();
+        if (!gate.isBatchAdmitted()) {
+            return;
+        }
+        Interpreter current = getInterpreter();
+        current.finishInput(seed);
         while (reader.readBatch(current)) {
             emitResults();
             context.task().checkCancellation();

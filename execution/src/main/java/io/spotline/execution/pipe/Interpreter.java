@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Interpreter implements BatchReader.Source, Closeable {
     private static final String RUNNER_NAME = "spotline_runner.py";
+    private static final long BATCH_MARKER = 1;
     private static final int STATUS_BYTES = 16;
     private static final int STATUS_MARKER = 0x544f5053;
 
@@ -37,6 +38,7 @@ final class Interpreter implements BatchReader.Source, Closeable {
     private @Nullable CommandProcess process;
     private @Nullable OperatorContext context;
     private Map<Path, Object> initialFiles = Map.of();
+    private boolean isBatchOpen;
     private double cpuSeconds;
     private double reportedCpuSeconds;
     private int unreportedProcessCount;
@@ -91,15 +93,25 @@ final class Interpreter implements BatchReader.Source, Closeable {
         context = null;
     }
 
-    /** The result follows, as an IPC stream. */
-    void startBatch(List<MessagePart> message, long seed) throws IOException {
-        getTask().watchSignals();
-        if (process == null) {
-            startProcess();
+    /** Adds rows to the current batch, or starts one. */
+    void writeMessage(List<MessagePart> message) throws IOException {
+        if (!isBatchOpen) {
+            isBatchOpen = true;
+            getTask().watchSignals();
+            if (process == null) {
+                startProcess();
+            }
+            getProcess().restartTimer();
+            writeNumber(BATCH_MARKER);
         }
-        getProcess().restartTimer();
-        writeNumber(seed);
         writeFrame(message);
+    }
+
+    /** Ends the batch. Its result follows, as an IPC stream. */
+    void finishInput(long seed) throws IOException {
+        isBatchOpen = false;
+        writeFrame(List.of());
+        writeNumber(seed);
     }
 
     /** Returns whether the next batch would find the files that this one has found. */

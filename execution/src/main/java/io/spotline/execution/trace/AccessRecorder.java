@@ -56,6 +56,10 @@ final class AccessRecorder {
         }
     }
 
+    /** The dependencies at a {@code version}, and the statuses of the files that were read. */
+    private record Snapshot(
+            long version, Dependencies dependencies, Map<Path, FileStatus> readStatuses) {}
+
     private final DependencyDigester digester;
     private final PathScope scope;
     private final boolean hasSandbox;
@@ -78,6 +82,11 @@ final class AccessRecorder {
     private boolean usesTemporaryDirectory;
     private volatile String obstruction = "";
 
+    /** Increases with each access that can be a dependency. */
+    private long version;
+
+    private volatile @Nullable Snapshot lastSnapshot;
+
     AccessRecorder(DependencyDigester digester, PathScope scope, boolean hasSandbox) {
         this.digester = digester;
         this.scope = scope;
@@ -89,6 +98,7 @@ final class AccessRecorder {
     }
 
     synchronized void markUnproven(String reason) {
+        version++;
         dependencies.markUnproven(reason);
     }
 
@@ -294,6 +304,7 @@ final class AccessRecorder {
     }
 
     private void recordEntry(Path file) throws IOException {
+        version++;
         FileStatus status = readStatus(file);
         if (!status.equals(statusesByRecordedEntry.put(file, status))) {
             recordDigest(DEPENDENCY_KIND_ENTRY, file);
@@ -310,6 +321,7 @@ final class AccessRecorder {
     }
 
     private void recordDigest(DependencyKind kind, Path file) {
+        version++;
         if ((kind == DEPENDENCY_KIND_ENTRY || kind == DEPENDENCY_KIND_PERMISSIONS)
                 && scope.isWorkerSpecific(file)) {
             return;
@@ -374,8 +386,8 @@ final class AccessRecorder {
             if (name.equals("self") || name.equals("thread-self")) {
                 return PROC.resolve(Integer.toString(pid));
             }
-            if (Character.isDigit(name.charAt(0))) {
-                examinedPids.add(name);
+            if (Character.isDigit(name.charAt(0)) && examinedPids.add(name)) {
+                version++;
             }
         }
         return name.equals(".") || name.equals("..")
@@ -387,8 +399,20 @@ final class AccessRecorder {
         return hasSandbox && scope.isPinned(file) ? Path.of("/proc/" + pid + "/root" + file) : file;
     }
 
-    /** Returns the dependencies so far. Hashes files, and takes the lock only to copy its state. */
+    /**
+     * Returns the dependencies so far, which the caller must not modify. Hashes files, and takes
+     * the lock only to copy its state. A process that has made no access since the previous call
+     * can have seen only a change of a file that it keeps open or mapped.
+     */
     Dependencies collectDependencies() {
+        long currentVersion;
+        synchronized (this) {
+            currentVersion = version;
+        }
+        Snapshot last = lastSnapshot;
+        if (last != null && last.version == currentVersion && areUnchanged(last.readStatuses)) {
+            return last.dependencies;
+        }
         Dependencies result = new Dependencies();
         Map<Path, FileStatus> readStatuses;
         Map<Path, FileStatus> examinedStatuses;
@@ -427,7 +451,22 @@ final class AccessRecorder {
         readStatuses.forEach(
                 (file, status) -> addFile(result, file, status, DEPENDENCY_KIND_CONTENT));
         digester.addEnvironment(result);
+        lastSnapshot = new Snapshot(currentVersion, result, readStatuses);
         return result;
+    }
+
+    private static boolean areUnchanged(Map<Path, FileStatus> statusesByFile) {
+        try {
+            for (Map.Entry<Path, FileStatus> entry : statusesByFile.entrySet()) {
+                if (!entry.getValue()
+                        .equals(FileStatus.readStatus(entry.getKey(), NOFOLLOW_LINKS))) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** Adds the digests of {@code file}, which must still have {@code initialStatus}. */

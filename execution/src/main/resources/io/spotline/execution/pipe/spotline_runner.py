@@ -4,10 +4,10 @@ This process loads the function, and forks for each batch. Every batch therefore
 same memory, whichever batches the process has served before.
 
 Numbers are little-endian, and a frame is a 64-bit length and that many bytes. The standard input
-has three frames (the definition, the input schema and the result schema), then a 64-bit seed and
-a frame with an Arrow IPC message for each batch. The standard output has a STATUS, then an IPC
-stream and a STATUS for each batch. After any failure the process exits, and its standard error
-has the cause.
+has three frames: the definition, the input schema and the result schema. For each batch it then
+has the number 1, frames with Arrow IPC messages, an empty frame and a random seed. The standard
+output has a STATUS, and for each batch an IPC stream and a STATUS. After any failure the process
+exits, and its standard error has the cause.
 """
 
 from __future__ import annotations
@@ -19,7 +19,6 @@ import fcntl
 import gc
 import importlib
 import inspect
-import mmap
 import os
 import random
 import resource
@@ -36,7 +35,7 @@ from typing import Any, NoReturn
 
 MIN_PYTHON_VERSION = (3, 10)
 PICKLE_PREFIX = "cloudpickle/"
-NUMBER = struct.Struct("<Q")
+NUMBER_BYTES = 8
 
 # A marker, whether a signal can have shortened the result, and the CPU seconds so far.
 STATUS = struct.Struct("<4sid")
@@ -47,7 +46,6 @@ SIGNAL_SENSITIVE_STATUS = 101
 
 # The worker keeps one message of the result on its heap, and this size stays in the CPU's cache.
 RESULT_MESSAGE_BYTES = 1 << 20
-HUGE_PAGE_BYTES = 2 << 20
 MIN_REPORTED_IMPORT_COUNT = 20
 LOG_TIMEOUT_SECONDS = 1
 
@@ -66,6 +64,7 @@ def restart_with_variables(core_count: str) -> None:
         "OPENBLAS_NUM_THREADS": core_count,
         "MKL_NUM_THREADS": core_count,
         # Each batch gets new memory, and page faults of 4 KiB cost more than most functions.
+        "ARROW_DEFAULT_MEMORY_POOL": "system",
         "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864"
         ":glibc.malloc.mmap_threshold=33554432",
     }
@@ -77,31 +76,24 @@ def restart_with_variables(core_count: str) -> None:
         )
 
 
-def read_into(descriptor: int, target: memoryview) -> None:
-    while target:
-        byte_count = os.readv(descriptor, [target])
+def read_bytes(descriptor: int, length: int) -> memoryview:
+    """Reads no further, because the following bytes can belong to a child."""
+    content = remainder = memoryview(bytearray(length))
+    while remainder:
+        byte_count = os.readv(descriptor, [remainder])
         if byte_count == 0:
             # The worker has closed the interpreter.
-            os._exit(0)
-        target = target[byte_count:]
+            os._exit(1)
+        remainder = remainder[byte_count:]
+    return content
 
 
 def read_number(descriptor: int) -> int:
-    content = bytearray(NUMBER.size)
-    read_into(descriptor, memoryview(content))
-    return int(NUMBER.unpack(content)[0])
+    return int.from_bytes(read_bytes(descriptor, NUMBER_BYTES), "little")
 
 
 def read_frame(descriptor: int) -> memoryview:
-    length = read_number(descriptor)
-    # The margin lets the last page be a huge one too.
-    memory = mmap.mmap(-1, length + HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
-    if length >= HUGE_PAGE_BYTES:
-        with contextlib.suppress(OSError):
-            memory.madvise(mmap.MADV_HUGEPAGE)
-    frame = memoryview(memory)[:length]
-    read_into(descriptor, frame)
-    return frame.toreadonly()
+    return read_bytes(descriptor, read_number(descriptor))
 
 
 def load_function(definition: str) -> Any:
@@ -298,13 +290,13 @@ class Runner:
             os.write(
                 self.output, STATUS.pack(b"SPOT", status - FINISHED_STATUS, cpu_seconds)
             )
-            seed = read_number(self.input)
+            read_number(self.input)
             with warnings.catch_warnings():
                 # The threads of pyarrow and numpy are prepared for a fork.
                 warnings.simplefilter("ignore", DeprecationWarning)
                 pid = os.fork()
             if pid == 0:
-                os._exit(self.run_batch(seed, is_first))
+                os._exit(self.run_batch(is_first))
             status = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
             if status not in (FINISHED_STATUS, SIGNAL_SENSITIVE_STATUS):
                 exit_like_child(status)
@@ -312,11 +304,16 @@ class Runner:
             for descriptor, offset in self.file_offsets.items():
                 os.lseek(descriptor, offset, os.SEEK_SET)
 
-    def run_batch(self, seed: int, is_first: bool) -> int:
+    def read_batch(self) -> Any:
+        parts = []
+        while frame := read_frame(self.input):
+            parts.append(pa.ipc.read_record_batch(pa.py_buffer(frame), self.input_schema))
+        return pa.Table.from_batches(parts).combine_chunks().to_batches()[0]
+
+    def run_batch(self, is_first: bool) -> int:
         """Runs in the child, and returns its exit status."""
-        batch = pa.ipc.read_record_batch(
-            pa.py_buffer(read_frame(self.input)), self.input_schema
-        )
+        batch = self.read_batch()
+        seed = read_number(self.input)
         random.seed(seed)
         if "numpy.random" in sys.modules:
             sys.modules["numpy.random"].seed(divmod(seed, 1 << 32))
