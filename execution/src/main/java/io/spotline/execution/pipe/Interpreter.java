@@ -114,11 +114,11 @@ final class Interpreter implements BatchReader.Source, Closeable {
         writeNumber(seed);
     }
 
-    /** Returns whether the next batch would find the files that this one has found. */
+    /** Returns whether the next batch can run here, on the files that this one has found. */
     boolean finishBatch() throws IOException {
-        readStatus();
+        boolean acceptsBatch = readStatus();
         directory.verifySideFiles();
-        return directory.listFileVersions().equals(initialFiles);
+        return acceptsBatch && directory.listFileVersions().equals(initialFiles);
     }
 
     private void startProcess() throws IOException {
@@ -155,7 +155,8 @@ final class Interpreter implements BatchReader.Source, Closeable {
         }
     }
 
-    private void readStatus() throws IOException {
+    /** Returns whether the process accepts another batch. */
+    private boolean readStatus() throws IOException {
         ByteBuffer status = ByteBuffer.allocate(STATUS_BYTES).order(LITTLE_ENDIAN);
         readFully(status.array(), STATUS_BYTES);
         if (status.getInt() != STATUS_MARKER) {
@@ -165,10 +166,11 @@ final class Interpreter implements BatchReader.Source, Closeable {
                                     key.function.getCommand().arguments(),
                                     new String(status.array(), UTF_8)));
         }
-        if (status.getInt() != 0) {
+        if (status.get() != 0) {
             getTask().startSignalSentinel();
         }
-        cpuSeconds = status.getDouble();
+        cpuSeconds = status.getDouble(Long.BYTES);
+        return status.get() != 0;
     }
 
     @Override

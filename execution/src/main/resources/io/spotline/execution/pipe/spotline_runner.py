@@ -1,7 +1,8 @@
 """Runs a batch function for a Spotline worker.
 
 This process loads the function, and forks for each batch. Every batch therefore starts from the
-same memory, whichever batches the process has served before.
+same memory, whichever batches the process has served before. A child has no other thread and
+would wait forever for one, so a process whose function has started threads runs one batch itself.
 
 Numbers are little-endian, and a frame is a 64-bit length and that many bytes. The standard input
 has three frames: the definition, the input schema and the result schema. For each batch it then
@@ -20,6 +21,7 @@ import gc
 import importlib
 import inspect
 import os
+import pathlib
 import random
 import resource
 import signal
@@ -37,8 +39,9 @@ MIN_PYTHON_VERSION = (3, 10)
 PICKLE_PREFIX = "cloudpickle/"
 NUMBER_BYTES = 8
 
-# A marker, whether a signal can have shortened the result, and the CPU seconds so far.
-STATUS = struct.Struct("<4sid")
+# A marker, whether a signal can have shortened the result, whether the process accepts another
+# batch, and the CPU seconds so far.
+STATUS = struct.Struct("<4s??xxd")
 
 # The exit statuses of a batch that has succeeded. The function itself can exit with 0.
 FINISHED_STATUS = 100
@@ -48,6 +51,9 @@ SIGNAL_SENSITIVE_STATUS = 101
 RESULT_MESSAGE_BYTES = 1 << 20
 MIN_REPORTED_IMPORT_COUNT = 20
 LOG_TIMEOUT_SECONDS = 1
+
+# An import starts these threads, and no call waits for them.
+BACKGROUND_THREAD_PREFIXES = ("jemalloc", "polars-ooc")
 
 pa: Any
 
@@ -63,6 +69,7 @@ def restart_with_variables(core_count: str) -> None:
         "OMP_NUM_THREADS": core_count,
         "OPENBLAS_NUM_THREADS": core_count,
         "MKL_NUM_THREADS": core_count,
+        "POLARS_MAX_THREADS": core_count,
         # Each batch gets new memory, and page faults of 4 KiB cost more than most functions.
         "ARROW_DEFAULT_MEMORY_POOL": "system",
         "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864"
@@ -154,6 +161,16 @@ def preload_modules(existing_functions: set[Any]) -> None:
 
 def list_functions() -> set[Any]:
     return {value for value in gc.get_objects() if type(value) is types.FunctionType}
+
+
+def list_threads() -> set[str]:
+    thread_ids = set()
+    for thread in pathlib.Path("/proc/self/task").iterdir():
+        with contextlib.suppress(OSError):
+            name = (thread / "comm").read_text(errors="replace")
+            if not name.startswith(BACKGROUND_THREAD_PREFIXES):
+                thread_ids.add(thread.name)
+    return thread_ids
 
 
 def list_file_offsets() -> dict[int, int]:
@@ -267,32 +284,41 @@ class Runner:
         )
         # These import pyarrow.compute, and pandas if it is installed.
         pa.table({"value": pa.array([0]).cast(pa.float64())})
+        # This starts pyarrow's threads, which are prepared for a fork.
+        pa.set_io_thread_count(1)
+        importlib.import_module("pyarrow.csv").read_csv(pa.py_buffer(b"value\n0\n"))
+        existing_threads = list_threads()
         existing_functions = list_functions()
         self.function = load_function(definition)
         preload_modules(existing_functions)
+        self.can_fork = list_threads() <= existing_threads
         # A file that a batch leaves behind costs a new interpreter.
         sys.dont_write_bytecode = True
         self.file_offsets = list_file_offsets()
         # A collection in a child would copy the pages of all objects.
         gc.freeze()
 
-    def serve_batches(self) -> NoReturn:
-        status = FINISHED_STATUS
+    def write_status(self, exit_status: int, accepts_batch: bool) -> None:
+        cpu_seconds = sum(os.times()[:4])
+        is_signal_sensitive = exit_status == SIGNAL_SENSITIVE_STATUS
+        wait_for_log()
+        os.write(
+            self.output,
+            STATUS.pack(b"SPOT", is_signal_sensitive, accepts_batch, cpu_seconds),
+        )
+        # Returns when the next batch starts.
+        read_number(self.input)
+
+    def serve_batches(self) -> None:
+        self.write_status(FINISHED_STATUS, accepts_batch=True)
+        if not self.can_fork:
+            print(
+                "Loading the function has started threads, so each batch needs a new interpreter"
+            )
+            self.write_status(self.run_batch(is_first=False), accepts_batch=False)
         is_first = True
-        while True:
-            own, children = map(
-                resource.getrusage, (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN)
-            )
-            cpu_seconds = (
-                own.ru_utime + own.ru_stime + children.ru_utime + children.ru_stime
-            )
-            wait_for_log()
-            os.write(
-                self.output, STATUS.pack(b"SPOT", status - FINISHED_STATUS, cpu_seconds)
-            )
-            read_number(self.input)
+        while self.can_fork:
             with warnings.catch_warnings():
-                # The threads of pyarrow and numpy are prepared for a fork.
                 warnings.simplefilter("ignore", DeprecationWarning)
                 pid = os.fork()
             if pid == 0:
@@ -303,15 +329,18 @@ class Runner:
             is_first = False
             for descriptor, offset in self.file_offsets.items():
                 os.lseek(descriptor, offset, os.SEEK_SET)
+            self.write_status(status, accepts_batch=True)
 
     def read_batch(self) -> Any:
         parts = []
         while frame := read_frame(self.input):
-            parts.append(pa.ipc.read_record_batch(pa.py_buffer(frame), self.input_schema))
+            parts.append(
+                pa.ipc.read_record_batch(pa.py_buffer(frame), self.input_schema)
+            )
         return pa.Table.from_batches(parts).combine_chunks().to_batches()[0]
 
     def run_batch(self, is_first: bool) -> int:
-        """Runs in the child, and returns its exit status."""
+        """Returns the exit status of a child."""
         batch = self.read_batch()
         seed = read_number(self.input)
         random.seed(seed)
@@ -319,7 +348,7 @@ class Runner:
             sys.modules["numpy.random"].seed(divmod(seed, 1 << 32))
         module_count = len(sys.modules)
         with (
-            open(self.output, "wb") as sink,
+            open(self.output, "wb", closefd=False) as sink,
             pa.ipc.new_stream(sink, self.result_schema) as writer,
         ):
             for result in list_tables(self.function(batch)):

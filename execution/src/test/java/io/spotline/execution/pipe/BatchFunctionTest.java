@@ -195,6 +195,30 @@ class BatchFunctionTest {
     }
 
     @Test
+    void runsAFunctionThatNeedsItsThreads() throws Exception {
+        PythonFunction function =
+                createFunction(
+                        """
+                        import concurrent.futures, itertools
+                        pool, counter = concurrent.futures.ThreadPoolExecutor(1), itertools.count()
+                        pool.submit(next, counter).result()
+                        def run(batch): return {'value': [pool.submit(next, counter).result(60)]}
+                        """);
+
+        assertThat(mapNumbers(3, function.withBatchRows(1))).containsExactly("1", "1", "1");
+    }
+
+    @Test
+    void endsABatchOfSeveralMessagesAtItsLimit() throws Exception {
+        // 32,768 longs fill a message.
+        PythonFunction function = createFunction("def run(batch): return {'value': [len(batch)]}");
+
+        assertThat(mapNumbers(70_000 + 32_768, function.withBatchRows(70_000)))
+                .containsExactly("70000", "32768");
+        assertThat(mapNumbers(2_100_000, function)).containsExactly("2097152", "2848");
+    }
+
+    @Test
     void sharesAnInterpreterAmongTasks() throws Exception {
         PythonFunction function =
                 createFunction("def run(batch): return {'value': [os.getppid()]}");

@@ -1,0 +1,166 @@
+import datetime
+import decimal
+import os
+import sys
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy
+import polars
+import pyarrow
+import pytest
+
+import spotline
+
+NUMBER_SCHEMA = pyarrow.schema({"n": pyarrow.int64()})
+
+
+def create_numbers(session: spotline.Session, count: int = 3) -> spotline.Frame:
+    """The rows are in one partition."""
+    return session.sql(
+        "SELECT n FROM generate_series(1, $count) n ORDER BY n LIMIT $count",
+        count=count,
+    )
+
+
+def list_numbers(frame: spotline.Frame, function: Any, **options: Any) -> list[int]:
+    table = frame.map_batches(function, schema=NUMBER_SCHEMA, **options).to_arrow()
+    return list(table["n"].to_pylist())
+
+
+def double_values(values: Any) -> Any:
+    return values * 2
+
+
+def test_closure_travels_with_its_values_and_local_modules(
+    session: spotline.Session,
+) -> None:
+    offsets = numpy.arange(1_000_000)
+
+    def add_offsets(batch: pyarrow.RecordBatch) -> dict[str, Any]:
+        return {"n": double_values(offsets[-batch["n"].to_numpy()])}
+
+    assert list_numbers(create_numbers(session), add_offsets) == [
+        1999998,
+        1999996,
+        1999994,
+    ]
+
+
+def test_class_loads_a_side_file_once_and_keeps_no_state(
+    session: spotline.Session, tmp_path: Path
+) -> None:
+    (tmp_path / "factor").write_text("10")
+
+    class Model:
+        def __init__(self) -> None:
+            self.factor = int(Path("factor").read_text())
+            self.process_id = os.getpid()
+
+        def __call__(self, batch: pyarrow.RecordBatch) -> Iterator[Any]:
+            assert self.process_id == os.getppid()
+            self.factor += 1
+            yield batch.to_pandas() * self.factor
+
+    assert list_numbers(
+        create_numbers(session), Model, side_files=[tmp_path / "factor"], batch_rows=1
+    ) == [11, 22, 33]
+
+
+def test_polars_works_with_and_without_threads_at_load(
+    session: spotline.Session,
+) -> None:
+    def sum_rows(batch: Any) -> polars.DataFrame:
+        return polars.DataFrame(batch).group_by(polars.lit(0)).sum().select("n")
+
+    class WarmSum:
+        def __init__(self) -> None:
+            sum_rows({"n": [1]})
+
+        def __call__(self, batch: pyarrow.RecordBatch) -> polars.DataFrame:
+            return sum_rows(batch)
+
+    for function in (sum_rows, WarmSum):
+        assert list_numbers(create_numbers(session), function, batch_rows=2) == [3, 3]
+
+
+def test_schema_supports_each_type(session: spotline.Session) -> None:
+    row = {
+        'a "b", c': True,
+        "tiny": -1,
+        "unsigned": 2**32 - 1,
+        "real": 0.5,
+        "text": "é",
+        "category": "x",
+        "blob": b"\0",
+        "day": datetime.date(1960, 1, 2),
+        "time": datetime.datetime(2020, 1, 2, tzinfo=datetime.UTC),
+        "price": decimal.Decimal("-1.25"),
+        "vector": [1.0, None],
+        "hits": [{"name": "a", "score": None}, None],
+    }
+    types = [
+        pyarrow.bool_(),
+        pyarrow.int8(),
+        pyarrow.uint32(),
+        pyarrow.float32(),
+        pyarrow.large_string(),
+        pyarrow.dictionary(pyarrow.int8(), pyarrow.string()),
+        pyarrow.binary(),
+        pyarrow.date32(),
+        pyarrow.timestamp("ns", "Europe/Paris"),
+        pyarrow.decimal128(5, 2),
+        pyarrow.list_(pyarrow.float64(), 2),
+        pyarrow.large_list(pyarrow.struct({"name": "string", "score": "double"})),
+    ]
+    schema = pyarrow.schema(zip(row, types, strict=True))
+    rows = [row, dict.fromkeys(row)]
+
+    frame = create_numbers(session).map_batches(
+        lambda _: pyarrow.Table.from_pylist(rows, schema), schema=schema
+    )
+
+    assert frame.to_arrow().to_pylist() == rows
+
+
+def test_chained_functions_keep_their_parameters(session: spotline.Session) -> None:
+    first = create_numbers(session).map_batches(
+        lambda batch: {"n": batch["n"].to_numpy() + 1}, schema=NUMBER_SCHEMA
+    )
+
+    assert list_numbers(first, lambda batch: {"n": batch["n"].to_numpy() * 10}) == [
+        20,
+        30,
+        40,
+    ]
+
+
+def test_exception_shows_its_traceback(session: spotline.Session) -> None:
+    def read_missing_column(batch: pyarrow.RecordBatch) -> Any:
+        return batch["missing"]
+
+    with pytest.raises(spotline.JobError, match="(?s)in read_missing_column.*KeyError"):
+        list_numbers(create_numbers(session), read_missing_column)
+
+
+def test_invalid_arguments_are_refused_before_submission(
+    session: spotline.Session,
+) -> None:
+    frame = create_numbers(session)
+    lock = threading.Lock()
+    content = bytes(21 << 20)
+
+    with pytest.raises(TypeError, match="cannot serialize.*lock"):
+        list_numbers(frame, lambda _: lock)
+    with pytest.raises(ValueError, match="pass large data in side_files"):
+        list_numbers(frame, lambda _: content)
+    with pytest.raises(TypeError, match="expected a callable"):
+        list_numbers(frame, sys.version)
+    with pytest.raises(TypeError, match="batch_size.* unknown"):
+        list_numbers(frame, double_values, batch_size=1)
+    with pytest.raises(TypeError, match='column "t" .* unsupported type time'):
+        frame.map_batches(
+            double_values, schema=pyarrow.schema({"t": pyarrow.time64("us")})
+        )
