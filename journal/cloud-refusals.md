@@ -40,3 +40,11 @@ The small disk was suspected too, and makes no difference. So the default types 
 ## Open
 
 - One run on AWS would settle the probe's assumption and the template, which only cfn-lint has checked.
+
+## Sources of the notices
+
+| cloud | paths, headers and fields were compared with |
+| --- | --- |
+| AWS | EC2 User Guide, "Spot Instance interruption notices" and "Use IMDSv2" |
+| GCP | Google's Go metadata client (`google-cloud-go`) and its `k8s-node-termination-handler` |
+| Azure | "Azure Metadata Service: Scheduled Events for Linux VMs", API version 2020-07-01; it does not cover the request for the machine's name |

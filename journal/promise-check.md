@@ -462,3 +462,33 @@ Each occurred once, at a load average near 200 on 32 cores, and had no wrong out
 | Seed 23008, in a run of a mutant | `failover`: a finished task started again after all coordinators had paused. |
 | `RaftStorageFaultTest.restartsRaftServersAfterFailedLogWrites`, at 8775e005 | The members recovered the group from the decision log before a restart of their Raft servers had helped. The job survived. |
 | `create-cache`, at 7c8a20b2 | It hung for 13 minutes, apparently waiting for its SQL client after a worker's planned restart. |
+
+## Campaigns up to release 0.4.0
+
+**At `227a95b9` and `f1861224`, 58 of 60 runs of new seeds passed, and none had wrong output** (measured on 32 cores, at load averages of up to 325).
+In seed 7741, a task started again 4 s after its function had ended, beside a paused leader; a second run, with other faults, passed. In seed 13751, two jobs completed only after the checker's timeout.
+
+At `a3329b1`, 86 of 102 new seeds passed, and none had wrong output (measured on 32 cores, at load averages of up to 120). They are 931 to 936 of each
+thousand below 18000, except the wide jobs from 8000. Each of the other 16 has passed once since its fix:
+
+- In 12, the checker expected an outdated object id for the rejects.
+- In 4, a reported wall time fell by up to 0.8 s.
+
+On builds from `88dc668` to `47b408c`, 35 of 37 other seeds passed (measured: 21001 to 21026, 15501 to 15505, 18000 to 18003, 9851 and 11851).
+Seed 21009 shows a [known issue](../docs/known-issues.md): a job failed while two workers were cut off, and its compute time omits their tasks.
+
+Seeds 8811, 13845, 15116 and 15503, which failed on earlier builds, pass. On release 0.3.0, `accounting` rejects seeds 18000 to 18002.
+
+At `090c5f8`, none of 200 runs violated a promise. All figures in the table are measured, and none of its runs failed.
+
+| Commit | Runs | Seeds | Faults | Completed jobs | API calls |
+| --- | --- | --- | --- | --- | --- |
+| `090c5f8` | 180 | 39 regression seeds, 4601 to 4621, and 120 from 6501 to 10535 | Those above | 1,704 | 252,365 |
+| `090c5f8` | 20 | 5301 to 5309, 6601 to 6609, 8601 and 8602 | `--faults coordinator_kill`, the condition of the `failover` check | 129 | 33,889 |
+| `b21860c` | 10 on nine machines | 2701 to 2710 | Three partitions; power loss twice on the store, twice on all coordinators and once on all workers; worker faults | 445 | 59,038 |
+
+The first two rows ran on one 32-core machine, with `--parallel 11 --fault-seconds 40`. The runs on nine machines were concurrent,
+and shared their partitions and power losses.
+
+At `3726ab9`, each of 21 checks detected its broken build, and at `a7b47ca` the four others. At `090c5f8`, 10,000
+[simulated schedules](../docs/operations/simulator.md) passed with a fixed fleet and with autoscaling.

@@ -55,3 +55,14 @@ S3. Each attempt therefore resolves the credentials itself first; the SDK then f
 
 `GetBucketVersioning` or an unconditional `ListObjectVersions` would need permissions that most users have not granted. A bucket
 counts as versioned once a reply shows a version id or a delete marker. A leader's first log entry does that for the cluster's store.
+
+## Sources
+
+The client's rules were compared with AWS's descriptions:
+
+| source | checked |
+| --- | --- |
+| The S3 API model in botocore 1.43.107 | paging of objects and uploads; 412 and 409 on a conditional PUT; `If-Match` on a ranged GET and on DELETE; errors inside a status 200; 1,000 keys per deletion; aborting uploads |
+| The AWS SDKs' references of CopyObject and UploadPartCopy | 5 GB per copy request; errors inside a status 200; inclusive ranges; conditions on the source's ETag |
+| S3 User Guide, "Amazon S3 multipart upload limits" | 10,000 parts of 5 MiB to 5 GiB |
+| S3 User Guide, "Amazon S3 error best practices" | retrying `InternalError`; a lower request rate after `SlowDown` |

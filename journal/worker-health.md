@@ -5,7 +5,7 @@
 On 800 machines, three or four had broken links to a changing 5% to 20% of their peers. Workers logged 4,611 timeouts and 9,054 stalled
 links, and the leader quarantined two workers. A link that a forwarder had replaced was never reported, and the leader looked at one
 pair at a time. A worker without a JIT compiler, or without the store, slowed a job several times over, and nothing named it.
-[Architecture](../docs/internals/architecture.md#quarantines) has the resulting rules.
+[Architecture](../docs/reference/failure-modes.md#quarantines) has the resulting rules.
 
 ## Choices
 

@@ -11,7 +11,7 @@ Found by independent testers (models) of recovery, workers, operations, resume a
 **Cause.** `FailureHandler` failed a job after a count and 15 s unless one of five exemptions applied. Machines take minutes to start.
 
 **Fix.** `FailureRule` fails a job only on a recurring fault that no registered or expected worker could avoid; see
-[Failures](../../docs/internals/architecture.md#failures). The lost workers are replicated, so a new leader expects them too. On a worker, the oldest attempt that fits
+[Failures](../../docs/reference/failure-modes.md#failures). The lost workers are replicated, so a new leader expects them too. On a worker, the oldest attempt that fits
 by itself continues, so attempts cannot abort each other without end. A longer timeout would only have moved the limit.
 
 **Cost.** Faulty jobs end later in some cases, and are `stalled` with the error until then.

@@ -82,7 +82,7 @@ def check_commit_protocol(timeline: Timeline) -> Iterator[str]:
             continue
         prefix = uri.removeprefix("s3://") + "/"
         manifest_writes = timeline.writes.get(prefix + MANIFEST_NAME, [])
-        # docs/reference/storage.md: a former leader's PUT can succeed after the manifest has moved.
+        # A former leader's PUT can succeed after the manifest has moved.
         moves = timeline.list_moves(prefix + MANIFEST_NAME)
         write_count = sum(
             all(write.end < move.time for move in moves)

@@ -19,7 +19,11 @@ class ManualLinksTest {
     @Test
     void everyLinkHasItsFileAndHeading() throws IOException {
         List<Path> pages = new ArrayList<>();
-        Stream.of("../README.md", "../CHANGELOG.md", "../benchmarks/README.md")
+        Stream.of(
+                        "../README.md",
+                        "../CHANGELOG.md",
+                        "../benchmarks/README.md",
+                        "../testbed/README.md")
                 .map(Path::of)
                 .forEach(pages::add);
         try (Stream<Path> files = Files.walk(Path.of("../docs"))) {

@@ -8,5 +8,9 @@
  * After its own range, the head passes the pieces' records to the operators behind the cut, in
  * order. Those operators, such as a combiner, see exactly the records of an undivided run, because
  * every record crosses the cut as a copy.
+ *
+ * <p>Copying at the cut is bounded. A huge record crosses it as itself, and a task stops copying
+ * once its records mostly repeat large lists, strings or arrays. Both rules use only the records'
+ * content, so a head reaches them at the same record as an undivided task.
  */
 package io.spotline.execution.division;

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a committed S3 output to plain keys, inside the store. Repeating an export continues it,
- * and any number of processes may run the same one at once. docs/reference/storage.md describes the
+ * and any number of processes may run the same one at once. The package comment describes the
  * protocol.
  */
 public final class OutputExporter {

@@ -37,7 +37,7 @@ import java.util.stream.Collectors;
  * Publishes all outputs of a job in one atomic step, and deletes the attempts that remain.
  *
  * <p>Every method is idempotent, and any number of current and former leaders may call them at
- * once. docs/reference/storage.md describes the protocol.
+ * once. The package comment describes the protocol.
  */
 public final class OutputPublisher {
     private static final Pattern NESTED_ATTEMPT_PATH =

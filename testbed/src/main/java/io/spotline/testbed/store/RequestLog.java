@@ -16,10 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Appends one JSON line per request when the request ends. docs/reference/storage.md has the
- * fields.
- */
+/** Appends one JSON line per request when the request ends. testbed/README.md has the fields. */
 final class RequestLog implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RequestLog.class);
     private static final Gson GSON = new GsonBuilder().disableHtmlEscaping().create();

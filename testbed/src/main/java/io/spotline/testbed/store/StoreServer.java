@@ -22,9 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The S3-compatible stand-in for an object store. docs/reference/storage.md lists what it supports.
- */
+/** The S3-compatible stand-in for an object store. testbed/README.md lists what it supports. */
 public final class StoreServer implements AutoCloseable {
     static final String REGION = "us-east-1";
 
