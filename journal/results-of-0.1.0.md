@@ -118,7 +118,7 @@ Four costs grow with the fleet:
 ## Many machines under faults (measured, time-scaled)
 
 One run each. Completed runs of one size have the same output digest. The simulator got the failure-free run's report, the trace,
-S, the cap and the copy cost. Its figures below omit the CPU time of shuffles and connections, which [`--network overlay`](../docs/operations/simulator.md#networks) adds.
+S, the cap and the copy cost. Its figures below omit the CPU time of shuffles and connections, which [`--network overlay`](../testbed/README.md#networks) adds.
 
 **200 machines**, 15.8 GB, S = 237, store cap 251 MB/s, deadline 61 s, commit 8b6cfaa.
 
