@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class GridPlacement {
 
     private final Fleet fleet;
     private final Outbox outbox;
+    private final RefillBacklogs refills;
     private final Set<WorkerState> placedWorkers = new HashSet<>();
 
     /** Row by row. */
@@ -59,6 +61,7 @@ public final class GridPlacement {
     public GridPlacement(Fleet fleet, Outbox outbox) {
         this.fleet = fleet;
         this.outbox = outbox;
+        refills = new RefillBacklogs(outbox);
     }
 
     public static int chooseColumnCount(int workerCount) {
@@ -125,6 +128,7 @@ public final class GridPlacement {
         if (positions.length == 0) {
             return;
         }
+        refills.removeExpiredEntries();
         int[] workerCounts = new int[columnCount];
         for (int index = 0; index < positions.length; index++) {
             WorkerState worker = positions[index];
@@ -240,10 +244,23 @@ public final class GridPlacement {
         return worker.isRegistered && worker.isHealthy() && !worker.isDraining;
     }
 
-    /**
-     * Returns the worker at the cell's position, else another of that column, else any, or null.
-     */
+    /** Returns null if no worker accepts the cell. */
     @Nullable WorkerState chooseRelay(GridRow row, int shardIndex) {
+        boolean isRefill = shardIndex < row.getCellCount();
+        WorkerState relay =
+                findRelay(row, shardIndex, isRefill ? refills::getBacklogMicros : _ -> 0);
+        if (relay != null && isRefill) {
+            refills.addCell(relay, row);
+        }
+        return relay;
+    }
+
+    /**
+     * Returns the worker at the cell's position, else another of that column, else any, or null. A
+     * worker with a refill backlog comes after the others of its column.
+     */
+    private @Nullable WorkerState findRelay(
+            GridRow row, int shardIndex, ToLongFunction<WorkerState> backlogMicros) {
         int parityIndex = shardIndex - row.grid.columnCount;
         int firstRow = row.index + (parityIndex < 0 ? 0 : 1 + parityIndex / columnCount);
         // The first parity shards of different rows go to different columns.
@@ -256,7 +273,10 @@ public final class GridPlacement {
         // A new JVM serves stripes for seconds, and its whole column would wait.
         Predicate<WorkerState> isSlow =
                 worker -> parityIndex < 0 && worker.isCold(outbox.getNowMicros());
-        if (owner != null && acceptsCell(owner, row) && !isSlow.test(owner)) {
+        if (owner != null
+                && acceptsCell(owner, row)
+                && !isSlow.test(owner)
+                && backlogMicros.applyAsLong(owner) == 0) {
             return owner;
         }
         // Only this stage's cells count: a young worker has few of all stages, and would get every
@@ -275,12 +295,13 @@ public final class GridPlacement {
                 .filter(hasRoom)
                 .min(
                         Comparator.<WorkerState, Boolean>comparing(isSlow::test)
-                                .thenComparing(worker -> worker != owner)
                                 .thenComparingInt(
                                         worker ->
                                                 parityIndex < 0
                                                         ? row.grid.countDataCells(worker)
                                                         : 0)
+                                .thenComparingLong(backlogMicros)
+                                .thenComparing(worker -> worker != owner)
                                 .thenComparingInt(row.grid::countCells))
                 .or(() -> chooseAnyRelay(hasRoom))
                 .or(() -> chooseAnyRelay(worker -> acceptsCell(worker, row)))

@@ -72,6 +72,45 @@ class GridBalanceTest {
     }
 
     @Test
+    void givesTheCellsOfALostRelayInTwoStagesToDifferentWorkers() {
+        cluster.partitionBytes = 100_000_000;
+        cluster.submitChain(
+                ScriptedCluster.JOB_ID + 1,
+                3,
+                4 * WORKER_COUNT,
+                InputKind.INPUT_KIND_SHUFFLE,
+                PolicyKind.ADAPTIVE_GRID);
+        // Each job gets results, which give its cells a size, and keeps leases in the first row.
+        listFirstRowLeases().stream().skip(4).forEach(lease -> cluster.finishTask(lease, 1));
+        cluster.finishTask(listFirstRowLeases().getLast(), 1);
+        long lostId = listStripeRelayIds().get(0).getFirst();
+        cluster.removeWorker(lostId);
+        cluster.messagesByWorkerId.values().forEach(List::clear);
+
+        listFirstRowLeases().forEach(lease -> cluster.finishTask(lease, 1));
+
+        Map<Long, Long> substituteIdsByJob = new HashMap<>();
+        cluster.messagesByWorkerId.values().stream()
+                .flatMap(List::stream)
+                .flatMap(message -> message.getShardOrdersList().stream())
+                .forEach(
+                        order ->
+                                substituteIdsByJob.put(
+                                        order.getKeys(0).getJobId(),
+                                        order.getRelays().getPeers(0).getWorkerId()));
+        assertThat(substituteIdsByJob.values())
+                .hasSize(2)
+                .doesNotContain(lostId)
+                .doesNotHaveDuplicates();
+    }
+
+    private List<Lease> listFirstRowLeases() {
+        return cluster.leases.stream()
+                .filter(lease -> lease.task().getRelays().getRowIndex() == 0)
+                .toList();
+    }
+
+    @Test
     void doesNotGiveAWholeColumnToItsLastWorker() {
         List<Long> column = listColumn(0);
         column.subList(1, column.size()).forEach(cluster::removeWorker);
