@@ -193,7 +193,9 @@ public final class TimeLedger implements JobListener {
                 return Kind.DUPLICATE;
             }
         }
-        if (stageAccount != null && stageAccount.wasInterrupted(attempt.task.index)) {
+        if (attempt.extracts.isEmpty()
+                && stageAccount != null
+                && stageAccount.wasInterrupted(attempt.task.index)) {
             return Kind.RETRY;
         }
         return attempt.isPartial() ? Kind.RANGE : Kind.FIRST;
