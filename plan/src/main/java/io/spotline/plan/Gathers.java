@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 
 /** The layout and the inputs of a stage that reads one dataset of each branch of a scatter. */
 public final class Gathers {
+    /** Each input of a task can take an open file and a memory mapping on its worker. */
+    private static final int MAX_INPUTS_PER_TASK = 256;
+
     private static final StageInput NARROW_INPUT =
             StageInput.newBuilder().setKind(InputKind.INPUT_KIND_NARROW).build();
 
@@ -34,8 +37,22 @@ public final class Gathers {
                         .addAllInputs(Collections.nCopies(gatheredInputs.size(), NARROW_INPUT))
                         .addAllInputs(stage.getInputsList())
                         .build();
-        return StageLayouts.chooseLayout(
-                union, Stream.concat(gatheredInputs.stream(), inputs.stream()).toList());
+        List<StageLayouts.InputShape> shapes =
+                Stream.concat(gatheredInputs.stream(), inputs.stream()).toList();
+        StageLayout layout = StageLayouts.chooseLayout(union, shapes);
+        long partitionCount =
+                gatheredInputs.stream().mapToLong(input -> input.layout().getTaskCount()).sum();
+        int minTaskCount =
+                (int)
+                        Math.min(
+                                Math.ceilDiv(partitionCount, MAX_INPUTS_PER_TASK),
+                                PartitionCounts.MAX_TASK_COUNT);
+        return gatheredInputs.size() > MAX_INPUTS_PER_TASK
+                        && stage.getFixedTaskCount() == 0
+                        && layout.getTaskCount() < minTaskCount
+                ? StageLayouts.chooseLayout(
+                        union.toBuilder().setFixedTaskCount(minTaskCount).build(), shapes)
+                : layout;
     }
 
     /**
