@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The objects of one cache; see journal/branches.md. An entry exists while its descriptor does,
@@ -67,7 +68,12 @@ record StoredCache(ObjectStore store, String uri) {
     List<Descriptor> listDescriptors() throws IOException {
         List<Descriptor> descriptors = new ArrayList<>();
         String prefix = uri + "entries/";
-        for (ObjectInfo object : store.listObjects(prefix)) {
+        // The pages of one listing arrive in sequence, and 100,000 entries have 100.
+        Queue<ObjectInfo> objects = new ConcurrentLinkedQueue<>();
+        ParallelTransfers.transferAll(
+                IntStream.range(0, 16).mapToObj(Integer::toHexString).toList(),
+                digit -> objects.addAll(store.listObjects(prefix + digit)));
+        for (ObjectInfo object : objects) {
             Matcher name = DESCRIPTOR_NAME.matcher(object.uri().substring(prefix.length()));
             if (name.matches()) {
                 descriptors.add(
@@ -78,7 +84,10 @@ record StoredCache(ObjectStore store, String uri) {
                                 Long.parseLong(name.group(3))));
             }
         }
-        descriptors.sort(Comparator.comparing(Descriptor::getVersion).reversed());
+        descriptors.sort(
+                Comparator.comparing(Descriptor::getVersion)
+                        .reversed()
+                        .thenComparing(Descriptor::keyId));
         return descriptors;
     }
 

@@ -118,15 +118,19 @@ final class GraphScatter<T, B extends @Nullable Object> implements Branches<B> {
     /** Runs the job's functions for one item, and plans the result. */
     BranchPlan planBranch(int itemIndex, Function<List<Node>, List<PlannedStage>> planStages) {
         BranchGraph branch = new BranchGraph(this, itemIndex, names.get(itemIndex));
-        List<Node> gatheredNodes =
-                graph.defineInBranch(
-                        branch,
-                        () -> {
-                            B result = defineBranch.apply(items.get(itemIndex));
-                            return usedSelections.stream()
-                                    .map(selection -> selectNode(selection, result))
-                                    .toList();
-                        });
+        List<Node> gatheredNodes;
+        // The job's functions run one at a time, and the planning of branches concurrently.
+        synchronized (graph) {
+            gatheredNodes =
+                    graph.defineInBranch(
+                            branch,
+                            () -> {
+                                B result = defineBranch.apply(items.get(itemIndex));
+                                return usedSelections.stream()
+                                        .map(selection -> selectNode(selection, result))
+                                        .toList();
+                            });
+        }
         return BranchPlan.planBranch(branch, gatheredNodes, planStages);
     }
 

@@ -6,10 +6,10 @@ import io.spotline.execution.capture.OperatorFunctions;
 import io.spotline.execution.capture.OperatorIdentifier;
 import io.spotline.execution.capture.OperatorIdentity;
 import io.spotline.execution.loader.JobClassLoader;
+import io.spotline.protocol.message.Branch;
 import io.spotline.protocol.message.BranchShape;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageIdentity;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,11 +18,24 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** Computes the identities by which a resumed job finds its unchanged stages. */
 final class StageIdentifier {
+    /** These take about a second. */
+    private static final int SEQUENTIAL_BRANCH_COUNT = 2000;
+
+    /** A quarter of the time is in the job's own functions, which run one at a time. */
+    private static final int MAX_THREAD_COUNT = 4;
+
     private final Map<Object, Object> initialProperties = Map.copyOf(System.getProperties());
 
     private OptionalLong staticStateDigest = OptionalLong.empty();
@@ -84,23 +97,33 @@ final class StageIdentifier {
             IntFunction<BranchPlan> planBranch,
             StageGraph.Builder graph) {
         String settings = describeJvmSettings();
-        OperatorIdentifier identifier = new OperatorIdentifier(jobClass, operators, hasGlobalState);
-        Map<Integer, Set<String>> readerNamesByTemplateIndex = new HashMap<>();
-        for (int branchIndex = 0; branchIndex < graph.getBranchesCount(); branchIndex++) {
-            BranchShape shape =
-                    graph.getBranchShapes(graph.getBranches(branchIndex).getShapeIndex());
-            BranchPlan plan = planBranch.apply(branchIndex);
-            List<StageIdentity> identities =
-                    plan.stages().stream()
-                            .map(stage -> identifyStage(stage, identifier, settings))
-                            .toList();
-            for (int index = 0; index < identities.size(); index++) {
-                readerNamesByTemplateIndex
-                        .computeIfAbsent(
-                                shape.getStages(index).getTemplateIndex(), _ -> new TreeSet<>())
-                        .addAll(identities.get(index).getReaderNamesList());
-            }
-            graph.getBranchesBuilder(branchIndex).setIdentity(combineIdentities(identities));
+        List<Branch> branches = graph.getBranchesList();
+        List<BranchShape> shapes = graph.getBranchShapesList();
+        StageIdentity[] branchIdentities = new StageIdentity[branches.size()];
+        Map<Integer, Set<String>> readerNamesByTemplateIndex = new ConcurrentHashMap<>();
+        Consumer<IntStream> identifyRange =
+                branchIndexes -> {
+                    OperatorIdentifier identifier =
+                            new OperatorIdentifier(jobClass, operators, hasGlobalState);
+                    for (int branchIndex : branchIndexes.toArray()) {
+                        BranchShape shape = shapes.get(branches.get(branchIndex).getShapeIndex());
+                        List<StageIdentity> identities =
+                                planBranch.apply(branchIndex).stages().stream()
+                                        .map(stage -> identifyStage(stage, identifier, settings))
+                                        .toList();
+                        for (int index = 0; index < identities.size(); index++) {
+                            readerNamesByTemplateIndex
+                                    .computeIfAbsent(
+                                            shape.getStages(index).getTemplateIndex(),
+                                            _ -> new ConcurrentSkipListSet<>())
+                                    .addAll(identities.get(index).getReaderNamesList());
+                        }
+                        branchIdentities[branchIndex] = combineIdentities(identities);
+                    }
+                };
+        runOnRanges(branches.size(), identifyRange);
+        for (int index = 0; index < branchIdentities.length; index++) {
+            graph.getBranchesBuilder(index).setIdentity(branchIdentities[index]);
         }
         readerNamesByTemplateIndex.forEach(
                 (index, readerNames) -> {
@@ -109,6 +132,35 @@ final class StageIdentifier {
                         graph.setHasCommands(true);
                     }
                 });
+    }
+
+    /**
+     * The first range runs alone on this thread, because concurrent initializers of the job's
+     * classes could deadlock.
+     */
+    private static void runOnRanges(int branchCount, Consumer<IntStream> action) {
+        int firstCount = Math.min(branchCount, SEQUENTIAL_BRANCH_COUNT);
+        action.accept(IntStream.range(0, firstCount));
+        int threadCount =
+                Math.min(
+                        Math.ceilDiv(branchCount - firstCount, SEQUENTIAL_BRANCH_COUNT),
+                        MAX_THREAD_COUNT);
+        // Unlike those of the common pool, these threads inherit the job's context class loader.
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            IntStream.range(0, threadCount)
+                    .mapToObj(
+                            offset ->
+                                    IntStream.iterate(
+                                            firstCount + offset,
+                                            index -> index < branchCount,
+                                            index -> index + threadCount))
+                    .map(
+                            indexes ->
+                                    CompletableFuture.runAsync(
+                                            () -> action.accept(indexes), executor))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
     }
 
     private static StageIdentity combineIdentities(List<StageIdentity> identities) {

@@ -3,11 +3,16 @@ package io.spotline.execution.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.execution.loader.LoadedJob;
+import io.spotline.protocol.message.Branch;
 import io.spotline.protocol.message.StageIdentity;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.object.ObjectStore;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +39,10 @@ class StaticStateTest {
     }
 
     private static StageIdentity identifyBranch(Path jar, String sheet) throws Exception {
+        return identifyBranches(jar, sheet).getFirst();
+    }
+
+    private static List<StageIdentity> identifyBranches(Path jar, String sheet) throws Exception {
         try (ObjectStore store = ObjectStores.createDefault();
                 LoadedJob job =
                         JobLoader.loadJob(
@@ -41,8 +50,21 @@ class StaticStateTest {
                                 "org.example.Edited",
                                 new DefinitionContext.Client(
                                         Map.of("sheet", sheet), store, true))) {
-            return job.getStageGraph().getBranches(0).getIdentity();
+            return job.getStageGraph().getBranchesList().stream().map(Branch::getIdentity).toList();
         }
+    }
+
+    /** Other threads identify the later branches of a large scatter. */
+    @Test
+    void identityDoesNotDependOnTheIndexOfItsBranch() throws Exception {
+        Path jar = buildJar("", "", "Library.getValue()");
+        List<String> names = IntStream.range(0, 7000).mapToObj(index -> "s" + index).toList();
+
+        List<StageIdentity> identities = identifyBranches(jar, String.join(",", names));
+
+        assertThat(Set.copyOf(identities)).hasSameSizeAs(names);
+        assertThat(identifyBranches(jar, String.join(",", names.reversed())))
+                .isEqualTo(identities.reversed());
     }
 
     @ParameterizedTest
