@@ -186,7 +186,9 @@ final class GraphDataset<T> implements Dataset<T> {
                         resultType,
                         CommandNodes.addSideFiles(graph, node, command),
                         CommandNodes.describeCommand(command) + function.describeFunction());
-        results.node.command = command;
+        // The report advises smaller batches only if the job has not chosen their size.
+        results.node.command =
+                python.batchRowCount() == Integer.MAX_VALUE ? python.interpreter() : command;
         return results;
     }
 

@@ -37,7 +37,7 @@ public final class StageAdvice {
                 ? ""
                 : ("a task of stage %d takes over %d s, and its pipe has the default batch size, so other slots"
                                 + " cannot share it and a loss repeats it; if the command accepts any part of its input,"
-                                + " choose Command.withBatchBytes so that a batch takes a few seconds")
+                                + " choose Command.withBatchBytes so that a batch takes a few seconds (for a Python function, batch_rows)")
                         .formatted(stage.planIndex, MIN_PIPE_TASK_SECONDS);
     }
 }

@@ -53,7 +53,7 @@ public final class JobActivity {
                 // These are the engine's own processes beside a command.
                 .filter(commandLine -> !commandLine.endsWith(CommandSession.WATCHDOG_NAME))
                 .filter(commandLine -> !commandLine.contains(ChildProcess.LAUNCHER_NAME))
-                .filter(commandLine -> !commandLine.endsWith("/cat"))
+                .filter(commandLine -> !commandLine.strip().endsWith("/cat"))
                 .toList();
     }
 }
