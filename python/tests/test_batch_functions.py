@@ -1,6 +1,7 @@
 import datetime
 import decimal
 import os
+import subprocess
 import sys
 import threading
 from collections.abc import Iterator
@@ -13,6 +14,7 @@ import pyarrow
 import pytest
 
 import spotline
+from support import REPOSITORY
 
 NUMBER_SCHEMA = pyarrow.schema({"n": pyarrow.int64()})
 
@@ -135,6 +137,28 @@ def test_chained_functions_keep_their_parameters(session: spotline.Session) -> N
         30,
         40,
     ]
+
+
+def test_equal_programs_serialize_equal_functions() -> None:
+    program = """
+import enum, numpy
+from spotline._batch_functions import create_batch_query
+Strand = enum.Enum("Strand", "FORWARD REVERSE")
+weights = numpy.arange(3)
+class Model:
+    def __call__(self, batch): return {"n": weights * Strand.REVERSE.value}
+print(create_batch_query("SELECT 1", Model, {"n": "int64"}))
+"""
+    first, second = (
+        subprocess.check_output(
+            [sys.executable, "-c", program],
+            env=os.environ
+            | {"PYTHONPATH": str(REPOSITORY / "python/src"), "PYTHONHASHSEED": seed},
+        )
+        for seed in "12"
+    )
+
+    assert first == second
 
 
 def test_exception_shows_its_traceback(session: spotline.Session) -> None:

@@ -1,6 +1,7 @@
 """Python functions as calls of SQL's map_batches."""
 
 import base64
+import io
 import os
 import site
 import sys
@@ -125,7 +126,20 @@ def _list_own_modules() -> list[types.ModuleType]:
     ]
 
 
+class _ReproduciblePickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Omits the random id of each class, which would prevent the reuse of results."""
+
+    def reducer_override(self, value: object) -> Any:
+        reduction = super().reducer_override(value)
+        if isinstance(value, type) and isinstance(reduction, tuple):
+            create, arguments, *state = reduction
+            if create.__name__ in ("_make_skeleton_class", "_make_skeleton_enum"):
+                return create, (*arguments[:-2], None, arguments[-1]), *state
+        return reduction
+
+
 def _serialize_function(function: BatchFunction) -> str:
+    buffer = io.BytesIO()
     with _REGISTRY_LOCK:
         registered_names = cloudpickle.list_registry_pickle_by_value()
         modules = [
@@ -136,7 +150,7 @@ def _serialize_function(function: BatchFunction) -> str:
         for module in modules:
             cloudpickle.register_pickle_by_value(module)
         try:
-            content = cloudpickle.dumps(function)
+            _ReproduciblePickler(buffer).dump(function)
         except Exception as error:
             raise TypeError(
                 f"cannot serialize {function!r} with the values that it uses: {error}; "
@@ -145,6 +159,7 @@ def _serialize_function(function: BatchFunction) -> str:
         finally:
             for module in modules:
                 cloudpickle.unregister_pickle_by_value(module)
+    content = buffer.getvalue()
     if len(content) > _MAX_FUNCTION_BYTES:
         raise ValueError(
             f"{function!r} and the values that it uses have {len(content)} bytes, but the limit "
