@@ -5,6 +5,7 @@ import io.spotline.coordinator.leader.LeadershipMonitor;
 import io.spotline.coordinator.leader.PeerReleases;
 import io.spotline.coordinator.leader.WorkerEndpoint;
 import io.spotline.coordinator.metadata.ClusterStore;
+import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.coordinator.replication.ClusterClock;
 import io.spotline.coordinator.replication.DataDirectory;
@@ -282,6 +283,11 @@ public final class Coordinator implements AutoCloseable {
         @Override
         public Optional<CoordinatorAddress> findOtherLeader() {
             return Coordinator.findOtherLeader(supervisor, address);
+        }
+
+        @Override
+        public Optional<MetadataState> findLocalState() {
+            return supervisor.findMember().map(RaftMember::getState);
         }
 
         @Override

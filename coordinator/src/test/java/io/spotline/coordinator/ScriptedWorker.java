@@ -8,6 +8,8 @@ import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;
+import io.spotline.protocol.message.PlanningOrder;
+import io.spotline.protocol.message.PlanningReply;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.SideOutput;
 import io.spotline.protocol.message.Stage;
@@ -47,6 +49,7 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
     volatile boolean isClosed;
 
     private final Map<Long, JobStart> jobsById = new ConcurrentHashMap<>();
+    private final BlockingQueue<PlanningOrder> planningOrders = new LinkedBlockingQueue<>();
     private final Registration registration;
     private final Transport transport;
     private final ControlConnection<WorkerMessage> connection;
@@ -99,6 +102,13 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
                 .filter(LeaderMessage::hasResolvedPosition)
                 .forEach(message -> next.setResolvedPosition(message.getResolvedPosition()));
         return next;
+    }
+
+    /** Waits for the next order, and replies to it. */
+    void replyToPlanningOrder(PlanningReply.Builder reply) throws Exception {
+        waitUntil("a planning is ordered", () -> !planningOrders.isEmpty());
+        reply.setPlanningId(planningOrders.remove().getPlanningId());
+        connection.sendMessage(WorkerMessage.newBuilder().setPlanningReply(reply).build());
     }
 
     /** Writes and reports the next {@code taskCount} tasks. Part i holds the line i. */
@@ -166,6 +176,9 @@ final class ScriptedWorker implements ControlListener<LeaderMessage, WorkerMessa
         message.getStartedJobsList()
                 .forEach(job -> jobsById.put(job.getDefinition().getJobId(), job));
         tasks.addAll(message.getTasksList());
+        if (message.hasPlanningOrder()) {
+            planningOrders.add(message.getPlanningOrder());
+        }
         // Like a real worker, it ignores heartbeats.
         if (message.getSerializedSize() > 0) {
             messages.add(message);

@@ -222,9 +222,14 @@ public final class TestGroup implements AutoCloseable {
     }
 
     HttpResponse<String> sendForwardedRequest(int index, String path) throws Exception {
+        return sendForwardedRequest(index, path, credentials.getApiToken());
+    }
+
+    HttpResponse<String> sendForwardedRequest(int index, String path, String token)
+            throws Exception {
         HttpRequest request =
                 HttpRequest.newBuilder(URI.create(addresses.get(index).getApiUrl() + path))
-                        .header("Authorization", "Bearer " + credentials.getApiToken())
+                        .header("Authorization", "Bearer " + token)
                         .header("Spotline-Forward", "true")
                         .build();
         return client.send(request, HttpResponse.BodyHandlers.ofString());

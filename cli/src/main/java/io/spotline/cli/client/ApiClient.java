@@ -1,5 +1,6 @@
 package io.spotline.cli.client;
 
+import com.google.common.net.UrlEscapers;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import io.spotline.cli.error.CommandException;
@@ -26,6 +27,9 @@ import io.spotline.protocol.message.RetainedJobList;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.message.TaskLogPage;
+import io.spotline.protocol.message.TokenList;
+import io.spotline.protocol.message.TokenRequest;
+import io.spotline.protocol.security.ClientCredentials;
 import io.spotline.protocol.security.Credentials;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -61,12 +65,25 @@ public final class ApiClient implements AutoCloseable {
         void handleReport(JobReport report) throws IOException, InterruptedException;
     }
 
+    private final ClientCredentials credentials;
     private final LeaderConnection connection;
 
     /** A request fails when no leader has served it for {@code retryTimeout}. */
     public ApiClient(
-            List<CoordinatorAddress> addresses, Credentials credentials, Duration retryTimeout) {
+            List<CoordinatorAddress> addresses,
+            ClientCredentials credentials,
+            Duration retryTimeout) {
+        this.credentials = credentials;
         connection = new LeaderConnection(addresses, credentials, retryTimeout);
+    }
+
+    public ApiClient(
+            List<CoordinatorAddress> addresses, Credentials bundle, Duration retryTimeout) {
+        this(addresses, bundle.getClientCredentials(), retryTimeout);
+    }
+
+    public ClientCredentials getCredentials() {
+        return credentials;
     }
 
     public static boolean isJobId(String text) {
@@ -238,6 +255,26 @@ public final class ApiClient implements AutoCloseable {
     public void deleteRetainedData(String jobId) throws IOException, InterruptedException {
         connection.sendRequest(
                 "DELETE", "/v1/retained/" + checkJobId(jobId), BodyPublishers.noBody());
+    }
+
+    public TokenList listTokens() throws IOException, InterruptedException {
+        return getMessage("/v1/tokens", TokenList.newBuilder()).build();
+    }
+
+    public void createToken(String name, String role, String token)
+            throws IOException, InterruptedException {
+        sendMessage(
+                "PUT",
+                formatTokenPath(name),
+                TokenRequest.newBuilder().setRole(role).setToken(token).build());
+    }
+
+    public void revokeToken(String name) throws IOException, InterruptedException {
+        connection.sendRequest("DELETE", formatTokenPath(name), BodyPublishers.noBody());
+    }
+
+    private static String formatTokenPath(String name) {
+        return "/v1/tokens/" + UrlEscapers.urlPathSegmentEscaper().escape(name);
     }
 
     public ClusterStatus getClusterStatus() throws IOException, InterruptedException {

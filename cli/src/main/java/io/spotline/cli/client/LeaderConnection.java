@@ -8,7 +8,7 @@ import io.spotline.cli.error.CommandException;
 import io.spotline.cli.error.ExitCode;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ApiError;
-import io.spotline.protocol.security.Credentials;
+import io.spotline.protocol.security.ClientCredentials;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -36,14 +36,16 @@ final class LeaderConnection implements AutoCloseable {
     private static final String PROBE_PATH = "/health";
 
     private final List<CoordinatorAddress> addresses;
-    private final Credentials credentials;
+    private final ClientCredentials credentials;
     private final Duration retryTimeout;
     private final HttpClient httpClient;
     private volatile CoordinatorAddress lastLeaderAddress;
     private volatile BooleanSupplier waitsForStore = () -> false;
 
     LeaderConnection(
-            List<CoordinatorAddress> addresses, Credentials credentials, Duration retryTimeout) {
+            List<CoordinatorAddress> addresses,
+            ClientCredentials credentials,
+            Duration retryTimeout) {
         this.addresses = List.copyOf(addresses);
         this.credentials = credentials;
         this.retryTimeout = retryTimeout;
@@ -179,6 +181,9 @@ final class LeaderConnection implements AutoCloseable {
             throw new CommandException(
                     ExitCode.UNAUTHORIZED,
                     "the cluster rejected the credentials in " + credentials.getDirectory());
+        }
+        if (statusCode == 403) {
+            throw new CommandException(ExitCode.UNAUTHORIZED, error.getMessage());
         }
         // A coordinator replies 503 if it does not lead, or cannot reach the store.
         if (statusCode <= 500) {

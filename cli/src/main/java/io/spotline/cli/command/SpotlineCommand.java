@@ -41,6 +41,7 @@ public final class SpotlineCommand {
                     ExportCommand.class,
                     PutCommand.class,
                     CredentialsCommand.class,
+                    TokenCommand.class,
                     CreateCacheCommand.class,
                     CoordinatorCommand.class,
                     WorkerCommand.class,

@@ -100,6 +100,7 @@ public final class JobFormats {
                         .addRow("job", report.getJobId() + " (" + report.getName() + ")")
                         .addRow("state", formatState(report))
                         .addRow("output", report.getOutputUri())
+                        .addRow("owner", report.getOwner())
                         .addRow("policy", report.getPolicy())
                         .addRow("priority", report.getPriority())
                         .addRow("wall time", formatSeconds(report.getWallSeconds()))

@@ -7,7 +7,7 @@ import io.spotline.cli.error.ExitCode;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.protocol.security.Credentials;
+import io.spotline.protocol.security.ClientCredentials;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
@@ -46,7 +46,7 @@ public final class ConnectionOptions {
         return isRemote()
                 ? new ApiClient(
                         getRemoteAddresses(),
-                        Credentials.loadBundle(getRemoteCredentialsDirectory()),
+                        ClientCredentials.loadDirectory(getRemoteCredentialsDirectory()),
                         retryTimeout)
                 : attachRunningCluster().createClient(retryTimeout);
     }

@@ -247,7 +247,7 @@ final class JobReporter {
         JobMetadata job = leader.getState().findJob(jobId).orElse(queriedJob);
         Optional<MetadataRecord> end = job.findRecord(RecordCase.JOB_ENDED);
         if (end.isPresent()) {
-            return end.get().getJobEnded();
+            return end.get().getJobEnded().toBuilder().setOwner(job.getOwner()).build();
         }
         JobReport.Builder report =
                 Objects.requireNonNullElseGet(
@@ -268,7 +268,7 @@ final class JobReporter {
             // A job has ended only once its job_ended record is committed.
             report.setState(JobStates.RUNNING).clearFailure();
         }
-        return report.build();
+        return report.setOwner(job.getOwner()).build();
     }
 
     /** Returns the last replicated counters, for the time in which no scheduler runs. */

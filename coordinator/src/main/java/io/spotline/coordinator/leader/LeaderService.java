@@ -1,5 +1,8 @@
 package io.spotline.coordinator.leader;
 
+import io.spotline.coordinator.access.Caller;
+import io.spotline.coordinator.access.Role;
+import io.spotline.coordinator.access.TokenService;
 import io.spotline.coordinator.catalog.QueryResults;
 import io.spotline.coordinator.catalog.RetentionService;
 import io.spotline.coordinator.metadata.JobMetadata;
@@ -20,6 +23,7 @@ import io.spotline.protocol.JobStates;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.CacheList;
+import io.spotline.protocol.message.CacheOwner;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.ExportReport;
 import io.spotline.protocol.message.ExportRequest;
@@ -38,8 +42,12 @@ import io.spotline.protocol.message.QueryResult;
 import io.spotline.protocol.message.RecordOutcome;
 import io.spotline.protocol.message.RetainedJobList;
 import io.spotline.protocol.message.RevocationStatistics;
+import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.message.TaskLogPage;
+import io.spotline.protocol.message.TokenList;
+import io.spotline.protocol.message.TokenReport;
+import io.spotline.protocol.message.TokenRequest;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.storage.object.StorageUris;
@@ -67,6 +75,7 @@ public final class LeaderService {
     private final OutputService outputs;
     private final PlanningService plannings;
     private final QueryResults results;
+    private final TokenService tokens;
 
     @FunctionalInterface
     private interface SubmissionFactory {
@@ -75,6 +84,7 @@ public final class LeaderService {
 
     LeaderService(Leader leader, LeaderContext context, PlanningService plannings) {
         this.plannings = plannings;
+        tokens = new TokenService(leader);
         results = new QueryResults(context.store());
         this.leader = leader;
         this.context = context;
@@ -91,7 +101,8 @@ public final class LeaderService {
     }
 
     /** Returns once the submission is in the decision log. */
-    public JobReport submitJob(SubmitRequest request) throws IOException, InterruptedException {
+    public JobReport submitJob(SubmitRequest request, Caller caller)
+            throws IOException, InterruptedException {
         long jobId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         String key = request.getIdempotencyKey();
         if (request.hasGraph() && !request.hasSql()) {
@@ -99,6 +110,7 @@ public final class LeaderService {
                     context.planner()
                             .createSubmission(PackedBranches.unpackBranches(request), jobId);
             return submitOnce(
+                    caller,
                     key,
                     jobId,
                     () -> submission,
@@ -106,6 +118,7 @@ public final class LeaderService {
         }
         PlanningRequest planning = new PlanningRequest(request);
         return submitOnce(
+                caller,
                 key,
                 jobId,
                 () -> plannings.planSubmission(planning, jobId),
@@ -114,6 +127,7 @@ public final class LeaderService {
 
     /** Returns the job that has {@code key}, or else commits a new one with {@code newJobId}. */
     private JobReport submitOnce(
+            Caller caller,
             String key,
             long newJobId,
             SubmissionFactory factory,
@@ -124,7 +138,8 @@ public final class LeaderService {
         context.planner().getJars().beginRequest();
         try {
             if (state.findJobByIdempotencyKey(key).isEmpty()) {
-                commitSubmission(factory.createSubmission());
+                commitSubmission(
+                        factory.createSubmission().toBuilder().setOwner(caller.name()).build());
             }
         } catch (RequestRefusedException e) {
             // A concurrent request with the same key may have reserved or published the output.
@@ -140,9 +155,10 @@ public final class LeaderService {
             appender.confirmLeadership();
             awaitDecision();
             jobId = keyOwner.get().getJobId();
-            if (!isSameSubmission.test(keyOwner.get().getSubmission().getJobSubmitted())) {
+            if (!caller.canActFor(keyOwner.get().getOwner())
+                    || !isSameSubmission.test(keyOwner.get().getSubmission().getJobSubmitted())) {
                 throw ErrorCode.IDEMPOTENCY_CONFLICT.createException(
-                        "idempotency_key=%s belongs to job %s, which has another name, jar, class, query, arguments or output"
+                        "idempotency_key=%s belongs to job %s, which has another owner, name, jar, class, query, arguments or output"
                                 .formatted(key, Identifiers.formatId(jobId)));
             }
         } else {
@@ -165,6 +181,7 @@ public final class LeaderService {
         JobSubmitted planned = leader.getCaches().addLookup(pinned);
         // Another job can have published and ended while the inputs were listed.
         checkOutput(definition.getOutputUri());
+        claimCache(planned);
         int groupEpoch = leader.getMember().getGroup().getGroupEpoch();
         RecordOutcome outcome =
                 appender.commitRecord(
@@ -193,6 +210,23 @@ public final class LeaderService {
                     "jar " + definition.getJarSha256() + " has expired; upload it again");
         }
         throw createReservationRefusal(definition.getOutputUri());
+    }
+
+    /** Precedes the submission, so that no cache has entries without an owner. */
+    private void claimCache(JobSubmitted submission) throws IOException, InterruptedException {
+        String cacheName = submission.getOptions().getCacheName();
+        if (!cacheName.isEmpty() && state.findCacheOwner(cacheName).isEmpty()) {
+            appender.commitProposal(
+                    StateRecord.newBuilder()
+                            .setRecord(leader.getClock().createRecord(0))
+                            .setCacheOwner(
+                                    CacheOwner.newBuilder()
+                                            .setCacheName(cacheName)
+                                            .setGeneration(
+                                                    submission.getCacheLookup().getGeneration())
+                                            .setOwner(submission.getOwner()))
+                            .build());
+        }
     }
 
     /** Reads the reservation first, because a job publishes before it releases its output. */
@@ -225,6 +259,50 @@ public final class LeaderService {
                 .setRetainsNothing(expected.getRetainsNothing())
                 .build()
                 .equals(expected);
+    }
+
+    /** Returns {@code jobId}, unless {@code caller} is neither the job's owner nor an admin. */
+    public long checkOwner(long jobId, Caller caller) throws IOException, InterruptedException {
+        if (caller.role() != Role.ADMIN) {
+            confirmJobState(jobId);
+            caller.checkOwner(
+                    reporter.getJob(jobId).getOwner(), "job " + Identifiers.formatId(jobId));
+        }
+        return jobId;
+    }
+
+    /** Refuses a token whose revocation any leader has acknowledged. Does not call the store. */
+    public Caller identifyCaller(String token) throws IOException, InterruptedException {
+        confirmState();
+        return TokenService.findCaller(state, token)
+                .orElseThrow(TokenService::createUnauthorizedException);
+    }
+
+    public TokenList listTokens() throws IOException, InterruptedException {
+        confirmState();
+        TokenList list = tokens.listTokens();
+        awaitDecision();
+        return list;
+    }
+
+    /** Returns once the token is in the decision log. Repeating the request succeeds. */
+    public TokenReport createToken(String name, TokenRequest request)
+            throws IOException, InterruptedException {
+        confirmState();
+        Optional<TokenReport> report = tokens.createToken(name, request);
+        awaitDecision();
+        return report.orElseThrow(
+                () ->
+                        ErrorCode.TOKEN_EXISTS.createException(
+                                "the name %s has a token already, or this token has been used before"
+                                        .formatted(name)));
+    }
+
+    /** Returns once the revocation is in the decision log. */
+    public void revokeToken(String name) throws IOException, InterruptedException {
+        confirmState();
+        tokens.revokeToken(name);
+        awaitDecision();
     }
 
     public QueryExplanation explainQuery(SubmitRequest request)
@@ -353,8 +431,9 @@ public final class LeaderService {
      * Returns once the deletion is in the decision log, and the objects are deleted. Deleting twice
      * succeeds.
      */
-    public void deleteCache(String name) throws IOException, InterruptedException {
+    public void deleteCache(String name, Caller caller) throws IOException, InterruptedException {
         confirmState();
+        caller.checkOwner(state.findCacheOwner(name).orElse(caller.name()), "the cache " + name);
         Optional<Long> userId = leader.getCaches().commitDeletion(name);
         awaitDecision();
         if (userId.isPresent()) {

@@ -7,6 +7,7 @@ import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
+import io.spotline.protocol.security.Credentials;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,6 +26,11 @@ public record JobMetadata(List<StateRecord> records) {
 
     public long getJobId() {
         return getSubmission().getJobId();
+    }
+
+    public String getOwner() {
+        String owner = getSubmission().getJobSubmitted().getOwner();
+        return owner.isEmpty() ? Credentials.API_TOKEN_NAME : owner;
     }
 
     public JobDefinition getDefinition() {

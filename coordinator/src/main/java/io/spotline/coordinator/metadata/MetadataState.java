@@ -1,8 +1,11 @@
 package io.spotline.coordinator.metadata;
 
+import com.google.protobuf.ByteString;
 import io.spotline.protocol.message.CacheDeleted;
+import io.spotline.protocol.message.CacheOwner;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.NamedToken;
 import io.spotline.protocol.message.RecordOutcome;
 import io.spotline.protocol.message.StateCommand;
 import io.spotline.protocol.message.StateCommandResult;
@@ -46,6 +49,8 @@ public final class MetadataState {
     private final SequencedMap<Long, Long> cleanedBytesByJobId = new LinkedHashMap<>();
     private final Map<String, Long> clusterSequencesByKey = new HashMap<>();
     private final Map<String, Long> generationsByCacheName = new HashMap<>();
+    private final Map<String, NamedToken> tokensByName = new TreeMap<>();
+    private final Map<String, CacheOwner> ownersByCacheName = new HashMap<>();
     private final List<StatePosition> earlierPositions = new ArrayList<>();
     private long cleanedBytes;
     private long idleJarGenerationCount;
@@ -95,6 +100,13 @@ public final class MetadataState {
             isAccepted =
                     deletion.getGeneration() == getCacheGeneration(deletion.getCacheName()) + 1
                             && findCacheUser(deletion.getCacheName()).isEmpty();
+        } else if (proposal.hasNamedToken()) {
+            isAccepted = acceptsToken(proposal.getNamedToken());
+        } else if (proposal.hasCacheOwner()) {
+            CacheOwner claim = proposal.getCacheOwner();
+            isAccepted =
+                    claim.getGeneration() == getCacheGeneration(claim.getCacheName())
+                            && findCacheOwner(claim.getCacheName()).isEmpty();
         } else if (record.getJobId() == 0) {
             isAccepted =
                     record.hasPriceChanged()
@@ -131,6 +143,16 @@ public final class MetadataState {
                 : RecordOutcome.RECORD_OUTCOME_REJECTED;
     }
 
+    /** A delayed repetition of a creation must not undo the token's revocation. */
+    private boolean acceptsToken(NamedToken token) {
+        Optional<NamedToken> current =
+                findToken(token.getReport().getName()).filter(other -> !other.getIsRevoked());
+        return token.getIsRevoked()
+                ? current.filter(other -> other.getTokenSha256().equals(token.getTokenSha256()))
+                        .isPresent()
+                : current.isEmpty() && findTokenByHash(token.getTokenSha256()).isEmpty();
+    }
+
     private void addRecord(StateRecord added) {
         MetadataRecord record = added.getRecord();
         long jobId = record.getJobId();
@@ -142,6 +164,13 @@ public final class MetadataState {
                 CacheDeleted deletion = added.getCacheDeleted();
                 generationsByCacheName.put(deletion.getCacheName(), deletion.getGeneration());
                 key = "cache:" + deletion.getCacheName();
+            } else if (added.hasNamedToken()) {
+                String name = added.getNamedToken().getReport().getName();
+                tokensByName.put(name, added.getNamedToken());
+                key = "token:" + name;
+            } else if (added.hasCacheOwner()) {
+                ownersByCacheName.put(added.getCacheOwner().getCacheName(), added.getCacheOwner());
+                key = "cache-owner:" + added.getCacheOwner().getCacheName();
             }
             if (added.hasNotifiedSequence()) {
                 key = WEBHOOK_KEY;
@@ -212,6 +241,8 @@ public final class MetadataState {
             cleanedBytesByJobId.clear();
             clusterSequencesByKey.clear();
             generationsByCacheName.clear();
+            tokensByName.clear();
+            ownersByCacheName.clear();
             earlierPositions.clear();
             cleanedBytes = 0;
             idleJarGenerationCount = 0;
@@ -349,6 +380,28 @@ public final class MetadataState {
     /** Returns how often the cache has been deleted. */
     public synchronized long getCacheGeneration(String cacheName) {
         return generationsByCacheName.getOrDefault(cacheName, 0L);
+    }
+
+    /** Returns empty if no job has used the cache since its last deletion. */
+    public synchronized Optional<String> findCacheOwner(String cacheName) {
+        return Optional.ofNullable(ownersByCacheName.get(cacheName))
+                .filter(claim -> claim.getGeneration() == getCacheGeneration(cacheName))
+                .map(CacheOwner::getOwner);
+    }
+
+    /** Returns the latest token of each name, revoked or not, by name. */
+    public synchronized List<NamedToken> listTokens() {
+        return List.copyOf(tokensByName.values());
+    }
+
+    public synchronized Optional<NamedToken> findToken(String name) {
+        return Optional.ofNullable(tokensByName.get(name));
+    }
+
+    public synchronized Optional<NamedToken> findTokenByHash(ByteString sha256) {
+        return tokensByName.values().stream()
+                .filter(token -> token.getTokenSha256().equals(sha256))
+                .findFirst();
     }
 
     /** Returns an unfinished job that uses the cache. */

@@ -22,11 +22,13 @@ public final class PlanningRequest {
     private static final String DEFAULT_RESULT_FORMAT = "parquet";
 
     private final SubmitRequest request;
+    private final String outputUri;
     private final ByteString digest;
 
     public PlanningRequest(SubmitRequest request) throws IOException {
         checkRequest(request);
         this.request = request;
+        outputUri = resolveOutputUri();
         // As with a graph, a repetition can have other options.
         digest =
                 computeDigest(
@@ -93,14 +95,24 @@ public final class PlanningRequest {
         return format.isEmpty() ? DEFAULT_RESULT_FORMAT : format;
     }
 
-    /** Returns {@code output_uri}, resolved against the working directory if there is one. */
-    String resolveOutputUri() throws RequestRefusedException {
+    /** Returns an empty string for a request without an output. */
+    String getOutputUri() {
+        return outputUri;
+    }
+
+    private String resolveOutputUri() throws RequestRefusedException {
+        String text = request.getOutputUri();
+        if (text.isEmpty()) {
+            return text;
+        } else if (request.getWorkingDirectory().isEmpty()
+                && !text.startsWith("/")
+                && !text.contains("://")) {
+            throw ErrorCode.INVALID_REQUEST.createException(
+                    "output_uri=%.200s is relative, and there is no working_directory"
+                            .formatted(text));
+        }
         try {
-            return request.getWorkingDirectory().isEmpty()
-                            && !request.getOutputUri().startsWith("/")
-                    ? request.getOutputUri()
-                    : StorageUris.resolveUri(
-                            request.getOutputUri(), Path.of(getWorkingDirectory()));
+            return StorageUris.resolveUri(text, Path.of(getWorkingDirectory()));
         } catch (IllegalArgumentException e) {
             throw ErrorCode.INVALID_REQUEST.createException(
                     "invalid output_uri: " + e.getMessage());

@@ -94,7 +94,7 @@ public final class PlanningService {
                         .setClassName(reply.getClassName())
                         .setOutputUri(
                                 columns.isEmpty()
-                                        ? request.resolveOutputUri()
+                                        ? request.getOutputUri()
                                         : context.layout().getResultUri(jobId));
         if (message.getName().isEmpty()) {
             planned.setName(SubmissionPlanner.getDefaultName(reply.getClassName()));

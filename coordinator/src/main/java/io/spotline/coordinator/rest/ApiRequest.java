@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
+import io.spotline.coordinator.access.Caller;
 import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.submission.SizeLimits;
@@ -31,6 +32,7 @@ final class ApiRequest {
     private static final int MAX_WAIT_SECONDS = 600;
     private static final String INDEX_REGEX = "\\d{1,9}";
 
+    private final Caller caller;
     private final URI uri;
     private final long bodyLength;
     private final InputStream bodyStream;
@@ -39,12 +41,17 @@ final class ApiRequest {
     private int replyStatus = HttpURLConnection.HTTP_OK;
 
     /** {@code uri} matches {@code route}. {@code bodyLength} is -1 if it is unknown. */
-    ApiRequest(Route route, URI uri, long bodyLength, InputStream body) {
+    ApiRequest(Route route, Caller caller, URI uri, long bodyLength, InputStream body) {
+        this.caller = caller;
         this.uri = uri;
         this.bodyLength = bodyLength;
         bodyStream = body;
         queryParameterNames = route.listQueryParameters();
         rawPathParameters = route.matchPath(uri.getRawPath()).orElseThrow();
+    }
+
+    Caller getCaller() {
+        return caller;
     }
 
     /** Returns the HTTP status of the reply if the handler does not throw. */

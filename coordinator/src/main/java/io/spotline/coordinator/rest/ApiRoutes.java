@@ -38,6 +38,9 @@ import io.spotline.protocol.message.RetainedJobList;
 import io.spotline.protocol.message.RevocationStatistics;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.message.TaskLogPage;
+import io.spotline.protocol.message.TokenList;
+import io.spotline.protocol.message.TokenReport;
+import io.spotline.protocol.message.TokenRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -66,6 +69,7 @@ final class ApiRoutes {
         addJobRoutes();
         addQueryRoutes();
         addRetentionRoutes();
+        addTokenRoutes();
         addClusterRoutes();
     }
 
@@ -91,7 +95,7 @@ final class ApiRoutes {
                 "Submits a graph, a jar or SQL. A repeated idempotency_key returns the same job.",
                 describeJson(SubmitRequest.getDescriptor()),
                 JobReport.getDescriptor(),
-                request -> getLeader().submitJob(request.parseSubmission()));
+                request -> getLeader().submitJob(request.parseSubmission(), request.getCaller()));
         addJsonRoute(
                 "GET /v1/jobs",
                 "Lists the retained jobs, oldest first.",
@@ -120,7 +124,7 @@ final class ApiRoutes {
                 "Cancels a job whose commit has not been decided.",
                 null,
                 JobReport.getDescriptor(),
-                request -> getLeader().cancelJob(request.getJobId()));
+                request -> getLeader().cancelJob(getOwnedJobId(request)));
         addJsonRoute(
                 "GET /v1/jobs/{job_id}/logs",
                 "Returns a job's log.",
@@ -171,7 +175,7 @@ final class ApiRoutes {
                 "Describes the result of a completed SELECT.",
                 null,
                 QueryResult.getDescriptor(),
-                request -> getLeader().describeResult(request.getJobId()));
+                request -> getLeader().describeResult(getOwnedJobId(request)));
         routes.add(
                 new Route(
                         "GET",
@@ -183,7 +187,7 @@ final class ApiRoutes {
                         request ->
                                 getLeader()
                                         .readResult(
-                                                request.getJobId(),
+                                                getOwnedJobId(request),
                                                 request.getPathIndex("file_index"),
                                                 request.getOffset("offset"))));
         addJsonRoute(
@@ -192,7 +196,7 @@ final class ApiRoutes {
                 null,
                 Empty.getDescriptor(),
                 request -> {
-                    getLeader().deleteResult(request.getJobId());
+                    getLeader().deleteResult(getOwnedJobId(request));
                     return Empty.getDefaultInstance();
                 });
     }
@@ -210,7 +214,7 @@ final class ApiRoutes {
                 null,
                 Empty.getDescriptor(),
                 request -> {
-                    getLeader().deleteCache(request.getPathParameter("name"));
+                    getLeader().deleteCache(request.getPathParameter("name"), request.getCaller());
                     return Empty.getDefaultInstance();
                 });
         addJsonRoute(
@@ -225,7 +229,35 @@ final class ApiRoutes {
                 null,
                 Empty.getDescriptor(),
                 request -> {
-                    getLeader().deleteRetainedData(request.getJobId());
+                    getLeader().deleteRetainedData(getOwnedJobId(request));
+                    return Empty.getDefaultInstance();
+                });
+    }
+
+    private void addTokenRoutes() {
+        addJsonRoute(
+                "GET /v1/tokens",
+                "Lists the named tokens.",
+                null,
+                TokenList.getDescriptor(),
+                _ -> getLeader().listTokens());
+        addJsonRoute(
+                "PUT /v1/tokens/{name}",
+                "Creates a named token.",
+                describeJson(TokenRequest.getDescriptor()),
+                TokenReport.getDescriptor(),
+                request ->
+                        getLeader()
+                                .createToken(
+                                        request.getPathParameter("name"),
+                                        request.parseBody(TokenRequest.newBuilder()).build()));
+        addJsonRoute(
+                "DELETE /v1/tokens/{name}",
+                "Revokes a named token.",
+                null,
+                Empty.getDescriptor(),
+                request -> {
+                    getLeader().revokeToken(request.getPathParameter("name"));
                     return Empty.getDefaultInstance();
                 });
     }
@@ -337,6 +369,10 @@ final class ApiRoutes {
 
     private LeaderService getLeader() throws NotLeaderException {
         return coordinator.getLeaderService();
+    }
+
+    private long getOwnedJobId(ApiRequest request) throws IOException, InterruptedException {
+        return getLeader().checkOwner(request.getJobId(), request.getCaller());
     }
 
     private Message getHealth(ApiRequest request) {

@@ -1,6 +1,7 @@
 package io.spotline.coordinator.rest;
 
 import io.spotline.coordinator.leader.LeaderService;
+import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.replication.NotLeaderException;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ClusterStatus;
@@ -21,6 +22,9 @@ public interface CoordinatorView {
 
     /** Returns the last known leader, if that is another coordinator. */
     Optional<CoordinatorAddress> findOtherLeader();
+
+    /** Returns this coordinator's replica, which may be outdated. */
+    Optional<MetadataState> findLocalState();
 
     CoordinatorStatus getStatus();
 

@@ -16,19 +16,17 @@ final class LeaderForwarder implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final CoordinatorView coordinator;
-    private final Credentials credentials;
     private final PeerHttpClient client;
 
     LeaderForwarder(CoordinatorView coordinator, Credentials credentials) {
         this.coordinator = coordinator;
-        this.credentials = credentials;
         client = new PeerHttpClient(credentials);
     }
 
     /**
-     * Returns the leader's reply to an authenticated request, or empty if the request does not ask
-     * for forwarding or no leader answers. The header is not passed on, so there is one hop at
-     * most.
+     * Returns the leader's reply to a request with the caller's own token, or empty if the request
+     * does not ask for forwarding or no leader answers. The header is not passed on, so there is
+     * one hop at most.
      */
     Optional<HttpResponse<byte[]>> forwardRequest(Request original, Duration waitTime) {
         Optional<CoordinatorAddress> leader = coordinator.findOtherLeader();
@@ -40,7 +38,7 @@ final class LeaderForwarder implements AutoCloseable {
         URI uri = URI.create(leader.get().getApiUrl() + original.getHttpURI().getPathQuery());
         HttpRequest request =
                 HttpRequest.newBuilder(uri)
-                        .header("Authorization", "Bearer " + credentials.getApiToken())
+                        .header("Authorization", original.getHeaders().get("Authorization"))
                         .timeout(TIMEOUT.plus(waitTime))
                         .build();
         return client.sendRequest(request);

@@ -1,5 +1,6 @@
 package io.spotline.coordinator.rest;
 
+import io.spotline.coordinator.access.Caller;
 import io.spotline.coordinator.replication.NotLeaderException;
 import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.JarRepository;
@@ -46,7 +47,6 @@ import org.slf4j.LoggerFactory;
 /** Authenticates and dispatches requests, and turns exceptions into {@code ApiError} replies. */
 public final class RestServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RestServer.class);
-    private static final String BEARER_PREFIX = "Bearer ";
     private static final int ACCEPT_BACKLOG = 1024;
     private static final int MIN_THREAD_COUNT = 3;
     private static final int MAX_THREAD_COUNT = 16;
@@ -58,6 +58,7 @@ public final class RestServer implements AutoCloseable {
     private final Credentials credentials;
     private final CoordinatorView coordinator;
     private final List<Route> routes;
+    private final Authenticator authenticator;
     private final LeaderForwarder forwarder;
     private final HandlerPool handlerPool = new HandlerPool();
     private final Server server;
@@ -82,6 +83,7 @@ public final class RestServer implements AutoCloseable {
         this.credentials = credentials;
         this.coordinator = coordinator;
         routes = new ApiRoutes(coordinator, jars).getRoutes();
+        authenticator = new Authenticator(credentials, coordinator);
         forwarder = new LeaderForwarder(coordinator, credentials);
         QueuedThreadPool threads = new QueuedThreadPool(MAX_THREAD_COUNT, MIN_THREAD_COUNT);
         threads.setName("rest-server");
@@ -154,8 +156,18 @@ public final class RestServer implements AutoCloseable {
         Duration waitTime = Duration.ZERO;
         try {
             URI uri = parseUri(request);
-            route = selectRoute(request, response, uri.getRawPath());
-            apiRequest = new ApiRequest(route, uri, request.getLength(), body);
+            String rawPath = uri.getRawPath();
+            List<Route> candidates =
+                    routes.stream()
+                            .filter(candidate -> candidate.matchPath(rawPath).isPresent())
+                            .toList();
+            Caller caller =
+                    candidates.isEmpty() || candidates.getFirst().requiresToken()
+                            ? authenticator.identifyCaller(request, rawPath)
+                            : Caller.ANONYMOUS;
+            route = selectRoute(candidates, request, response, rawPath);
+            Authenticator.checkRole(caller, route);
+            apiRequest = new ApiRequest(route, caller, uri, request.getLength(), body);
             if (route.listQueryParameters().contains(ApiRequest.WAIT_PARAMETER)) {
                 waitTime = apiRequest.getWaitTime();
                 coordinator.getLeaderService().awaitJobEnd(apiRequest.getJobId(), waitTime);
@@ -198,13 +210,9 @@ public final class RestServer implements AutoCloseable {
         }
     }
 
-    private Route selectRoute(Request request, Response response, String rawPath)
+    private static Route selectRoute(
+            List<Route> candidates, Request request, Response response, String rawPath)
             throws RequestRefusedException {
-        List<Route> candidates =
-                routes.stream().filter(route -> route.matchPath(rawPath).isPresent()).toList();
-        if (candidates.isEmpty() || candidates.getFirst().requiresToken()) {
-            checkToken(request, response);
-        }
         if (candidates.isEmpty()) {
             throw ErrorCode.NOT_FOUND.createException("there is no route " + rawPath);
         }
@@ -219,16 +227,6 @@ public final class RestServer implements AutoCloseable {
         throw ErrorCode.METHOD_NOT_ALLOWED.createException(rawPath + " accepts only " + allowed);
     }
 
-    private void checkToken(Request request, Response response) throws RequestRefusedException {
-        String header = Objects.toString(request.getHeaders().get(HttpHeader.AUTHORIZATION), "");
-        if (!header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-                || !credentials.matchesApiToken(header.substring(BEARER_PREFIX.length()))) {
-            response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
-            throw ErrorCode.UNAUTHORIZED.createException(
-                    "the Authorization header must be 'Bearer' and the cluster's API token");
-        }
-    }
-
     private void sendError(
             Request request, InputStream body, Response response, Exception exception)
             throws IOException {
@@ -241,6 +239,8 @@ public final class RestServer implements AutoCloseable {
             coordinator
                     .findOtherLeader()
                     .ifPresent(leader -> error.setLeaderApiAddress(leader.toString()));
+        } else if (code == ErrorCode.UNAUTHORIZED) {
+            response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
         } else if (code == ErrorCode.INTERNAL_ERROR) {
             LOG.error("{} {} failed", request.getMethod(), request.getHttpURI(), exception);
             error.setMessage(exception.toString());

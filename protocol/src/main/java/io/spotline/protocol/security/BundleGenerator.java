@@ -45,6 +45,25 @@ final class BundleGenerator {
     private BundleGenerator() {}
 
     static void generateBundle(Path directory) throws IOException {
+        Path stagingDirectory = createStagingDirectory(directory);
+        try {
+            writeCertificates(stagingDirectory);
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IOException("cannot generate P-256 certificates for " + directory, e);
+        }
+        publishWithToken(stagingDirectory, "", directory);
+    }
+
+    static void generateClientDirectory(Path directory, Path caFile, String tokenPrefix)
+            throws IOException {
+        Path stagingDirectory = createStagingDirectory(directory);
+        writePrivateFile(
+                stagingDirectory.resolve(Credentials.CA_CERTIFICATE_FILE),
+                Files.readString(caFile));
+        publishWithToken(stagingDirectory, tokenPrefix, directory);
+    }
+
+    private static Path createStagingDirectory(Path directory) throws IOException {
         if (Files.exists(directory)) {
             try (Stream<Path> entries = Files.list(directory)) {
                 if (entries.findAny().isPresent()) {
@@ -54,17 +73,16 @@ final class BundleGenerator {
         }
         Path parent = Files.createDirectories(Objects.requireNonNull(directory.getParent()));
         // createTempDirectory sets mode 700.
-        Path stagingDirectory = Files.createTempDirectory(parent, ".credentials");
-        try {
-            writeCertificates(stagingDirectory);
-        } catch (GeneralSecurityException | OperatorCreationException e) {
-            throw new IOException("cannot generate P-256 certificates for " + directory, e);
-        }
+        return Files.createTempDirectory(parent, ".credentials");
+    }
+
+    private static void publishWithToken(Path stagingDirectory, String tokenPrefix, Path directory)
+            throws IOException {
         byte[] token = new byte[32];
         new SecureRandom().nextBytes(token);
         writePrivateFile(
                 stagingDirectory.resolve(Credentials.API_TOKEN_FILE),
-                HexFormat.of().formatHex(token) + "\n");
+                tokenPrefix + HexFormat.of().formatHex(token) + "\n");
         Files.move(stagingDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
     }
 

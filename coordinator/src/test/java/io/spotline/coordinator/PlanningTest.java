@@ -1,0 +1,172 @@
+package io.spotline.coordinator;
+
+import static io.spotline.coordinator.TestGroup.parseReply;
+import static io.spotline.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spotline.protocol.message.JobOptions;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.PlanningError;
+import io.spotline.protocol.message.PlanningReply;
+import io.spotline.protocol.message.QueryExplanation;
+import io.spotline.protocol.message.ResultColumn;
+import io.spotline.protocol.message.SqlQuery;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.storage.object.StorageUris;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+/** The leader's side of submissions without a graph, with scripted planners. */
+class PlanningTest extends SingleMemberFixture {
+    private static SubmitRequest.Builder createQuery() {
+        return SubmitRequest.newBuilder()
+                .setIdempotencyKey("key")
+                .setSql(SqlQuery.newBuilder().setText("SELECT 1"));
+    }
+
+    private ScriptedWorker connectPlanner(long workerId, long uptimeMicros) throws Exception {
+        return ScriptedWorker.connectToLeader(
+                group,
+                ScriptedWorker.createRegistration(workerId)
+                        .setHasPlanner(true)
+                        .setUptimeMicros(uptimeMicros));
+    }
+
+    /** Repeats the request as a client does. */
+    private Future<HttpResponse<String>> startSubmission(SubmitRequest.Builder request) {
+        FutureTask<HttpResponse<String>> submission =
+                new FutureTask<>(
+                        () -> {
+                            while (true) {
+                                HttpResponse<String> reply = group.postJob(request);
+                                if (!reply.body().contains("\"planning\"")) {
+                                    return reply;
+                                }
+                            }
+                        });
+        Thread.startVirtualThread(submission);
+        return submission;
+    }
+
+    private static PlanningReply.Builder createError(PlanningError.Kind kind) {
+        return PlanningReply.newBuilder()
+                .setError(PlanningError.newBuilder().setKind(kind).setMessage("the cause"));
+    }
+
+    @Test
+    void refusesInconsistentRequestsWithoutAWorker() throws Exception {
+        SubmitRequest jar = group.createRequest("output").clearGraph().clearRelease().build();
+
+        assertError(
+                group.postJob(createQuery().clearIdempotencyKey()),
+                "invalid_request",
+                "idempotency_key");
+        assertError(
+                group.postJob(createQuery().setClassName("a.B")), "invalid_request", "either sql");
+        assertError(
+                group.postJob(createQuery().setGraph(StageGraph.getDefaultInstance())),
+                "invalid_request",
+                "excludes graph");
+        assertError(
+                group.postJob(createQuery().setWorkingDirectory("a")),
+                "invalid_request",
+                "working_directory=a");
+        assertError(
+                group.postJob(createQuery().setPlanningTimeoutSeconds(-1)),
+                "invalid_request",
+                "planning_timeout_seconds");
+        assertError(
+                group.postJob(createQuery().setSql(SqlQuery.newBuilder().setResultFormat("csv"))),
+                "invalid_request",
+                "result_format=csv");
+        assertError(
+                group.postJob(createQuery().setOptions(JobOptions.newBuilder().setPolicy("x"))),
+                "unknown_policy",
+                "x");
+        assertError(
+                group.postJob(jar.toBuilder().clearOutputUri()), "invalid_request", "output_uri");
+        assertError(
+                group.postJob(jar.toBuilder().setOutputUri("relative")),
+                "invalid_request",
+                "output_uri");
+        assertError(
+                group.postJob(jar.toBuilder().setJarSha256("0".repeat(64))),
+                "bad_jar",
+                "not been uploaded");
+        assertError(group.callLeader("POST", "/v1/explain", jar), "invalid_request", "sql");
+        assertError(
+                group.postJob(group.createRequest("store/query-results/0000000000000001")),
+                "invalid_request",
+                "own data");
+    }
+
+    @Test
+    void triesTheOldestWorkerFirstAndGivesUpAfterFiveFaults() throws Exception {
+        try (ScriptedWorker young = connectPlanner(1, 0);
+                ScriptedWorker old = connectPlanner(2, 3_600_000_000L)) {
+            Future<HttpResponse<String>> submission = startSubmission(createQuery());
+
+            for (ScriptedWorker worker : List.of(old, young, old, old, old)) {
+                worker.replyToPlanningOrder(createError(PlanningError.Kind.KIND_PLANNER_LOST));
+            }
+
+            assertError(submission.get(), "planning_failed", "5 times; the last cause: the cause");
+            assertThat(group.listJobIds()).isEmpty();
+        }
+    }
+
+    @Test
+    void deletesAResultADayAfterItsJob() throws Exception {
+        SubmitRequest planned = group.createRequest("unused").build();
+        Path store = StorageUris.getPath(group.getStoreUri());
+        Path result;
+        try (ScriptedWorker worker = connectPlanner(1, 0)) {
+            Future<HttpResponse<String>> submission = startSubmission(createQuery());
+            worker.replyToPlanningOrder(
+                    PlanningReply.newBuilder()
+                            .setGraph(planned.getGraph())
+                            .setClassName(planned.getClassName())
+                            .setJar(
+                                    ByteString.copyFrom(
+                                            Files.readAllBytes(
+                                                    store.resolve(
+                                                            "jars/0/"
+                                                                    + planned.getJarSha256()
+                                                                    + ".jar"))))
+                            .setExplanation(
+                                    QueryExplanation.newBuilder()
+                                            .addResultColumns(
+                                                    ResultColumn.newBuilder().setName("a"))));
+            String jobId = parseReply(submission.get(), JobReport.newBuilder()).getJobId();
+            String path = "/v1/jobs/" + jobId + "/result";
+            assertError(group.callLeader("GET", path), "invalid_request", "its state is");
+            assertError(group.callLeader("DELETE", path), "invalid_request", "its state is");
+            worker.completeTasks(2);
+            result = StorageUris.getPath(group.waitForJobEnd(jobId).getOutputUri());
+            assertThat(group.callLeader("GET", path + "/1").body()).isEqualTo("1\n");
+            assertThat(group.callLeader("GET", path + "/1?offset=2").body()).isEmpty();
+        }
+
+        Path evictedResult = Files.createDirectory(result.resolveSibling("0000000000000001"));
+        Files.writeString(evictedResult.resolve("part"), "row");
+        group.stopMember(0);
+        group.collectionInterval = Duration.ofMillis(100);
+        group.clockOffsetsByIndex.put(0, Duration.ofHours(23));
+        group.startAllMembers();
+        waitUntil("the result of an unknown job is deleted", () -> Files.notExists(evictedResult));
+        assertThat(result).exists();
+
+        group.stopMember(0);
+        group.clockOffsetsByIndex.put(0, Duration.ofHours(25));
+        group.startAllMembers();
+        waitUntil("the expired result is deleted", () -> Files.notExists(result));
+    }
+}
