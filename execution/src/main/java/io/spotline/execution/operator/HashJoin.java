@@ -82,7 +82,7 @@ final class HashJoin<K, T, U> implements Runnable {
     }
 
     private void joinBuckets(int firstLeftBucket, int endLeftBucket, int rightBucket) {
-        if (right.sumRawBytes(rightBucket) > MAX_TABLE_BYTES) {
+        if (sumRawBytes(right, rightBucket) > MAX_TABLE_BYTES) {
             left.selectBuckets(firstLeftBucket, endLeftBucket);
             right.selectBuckets(rightBucket, rightBucket + 1);
             mergeJoin.processKeys(gate);
@@ -102,7 +102,7 @@ final class HashJoin<K, T, U> implements Runnable {
     private void probeBucket(int bucket) {
         long width = Positions.KEY_POSITION_COUNT / leftRange.getBucketCount();
         long scale =
-                gate == null ? 0 : (width << SCALE_BITS) / Math.max(1, left.sumRawBytes(bucket));
+                gate == null ? 0 : (width << SCALE_BITS) / Math.max(1, sumRawBytes(left, bucket));
         long scaledPosition = (width * bucket) << SCALE_BITS;
         for (SegmentReader segment : left.getSegments()) {
             while (segment.hasBlockOf(bucket)) {
@@ -166,5 +166,13 @@ final class HashJoin<K, T, U> implements Runnable {
         return table.retainsValues()
                 ? table.getRetainedValue(index)
                 : rightCodec.decode(table.openValue(index));
+    }
+
+    private static long sumRawBytes(GroupReader input, int bucket) {
+        long rawBytes = 0;
+        for (SegmentReader segment : input.getSegments()) {
+            rawBytes += segment.sumRawLengths(bucket);
+        }
+        return rawBytes;
     }
 }

@@ -50,9 +50,8 @@ final class EntryBatch {
         entries.addBlock(segment);
     }
 
-    /** Returns the number of entries in the range. */
-    int addEntries(byte[] source, int offset, int length) {
-        return entries.addEntries(source, offset, length);
+    void addEntry(byte[] source, int offset, int length) {
+        entries.addEntry(source, offset, length);
     }
 
     void sortEntries() {

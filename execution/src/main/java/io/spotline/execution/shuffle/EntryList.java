@@ -31,7 +31,7 @@ public final class EntryList {
     int keyDistance = NO_DISTANCE;
     int valueDistance = NO_DISTANCE;
     // The length of every entry with a long key, which saves the cache miss for an offset.
-    private int commonLength = NO_DISTANCE;
+    int commonLength = NO_DISTANCE;
 
     private final ByteReader reader = new ByteReader();
 
@@ -79,13 +79,14 @@ public final class EntryList {
     public void addBlock(SegmentReader segment) {
         int length = segment.getRawLength();
         segment.readBlock(reserveData(length), dataLength);
-        context.countInputRecords(indexEntries(dataLength + length));
+        int previousCount = entryCount;
+        indexEntries(dataLength + length);
+        context.countInputRecords(entryCount - previousCount);
     }
 
-    /** Returns the number of entries in the range. */
-    int addEntries(byte[] source, int offset, int length) {
+    void addEntry(byte[] source, int offset, int length) {
         System.arraycopy(source, offset, reserveData(length), dataLength, length);
-        return indexEntries(dataLength + length);
+        indexEntries(dataLength + length);
     }
 
     private byte[] reserveData(int length) {
@@ -96,9 +97,7 @@ public final class EntryList {
         return buffers.data;
     }
 
-    /** Returns the number of new entries. */
-    private int indexEntries(int endOffset) {
-        int previousCount = entryCount;
+    private void indexEntries(int endOffset) {
         while (dataLength < endOffset) {
             if (entryCount == buffers.offsets.length) {
                 buffers.offsets = Arrays.copyOf(buffers.offsets, entryCount + entryCount / 2);
@@ -110,7 +109,6 @@ public final class EntryList {
                 indexEncodedKeys(endOffset);
             }
         }
-        return entryCount - previousCount;
     }
 
     private void indexEncodedKeys(int endOffset) {

@@ -45,22 +45,12 @@ public final class EntrySorter {
 
     public void addEntry(EntryBuilder entry) {
         spillIfFull();
-        batch.addEntries(entry.getBuffer(), entry.getEntryOffset(), entry.getEntryLength());
+        batch.addEntry(entry.getBuffer(), entry.getEntryOffset(), entry.getEntryLength());
     }
 
     void addBlock(SegmentReader segment) {
         spillIfFull();
         batch.addBlock(segment);
-    }
-
-    /** Adds consecutive entries of the task's input. */
-    void addInputEntries(byte[] source, int offset, int length) {
-        spillIfFull();
-        context.countInputRecords(batch.addEntries(source, offset, length));
-    }
-
-    long getBudgetBytes() {
-        return budgetBytes;
     }
 
     /** Returns whether more entries would fit both in {@code maxBytes} and in half the budget. */

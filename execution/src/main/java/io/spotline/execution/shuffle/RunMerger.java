@@ -54,7 +54,7 @@ final class RunMerger {
             Run run = runs.remove();
             BlockCursor entry = run.cursor;
             if (batch.getUsedBytes() <= budgetBytes) {
-                batch.addEntries(entry.getData(), entry.getEntryOffset(), entry.getEntryLength());
+                batch.addEntry(entry.getData(), entry.getEntryOffset(), entry.getEntryLength());
                 batch.exposeAsGroup();
             } else {
                 spillFile = spillFile != null ? spillFile : new SpillFile(context);

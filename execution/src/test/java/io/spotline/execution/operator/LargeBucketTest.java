@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * All keys are in two adjacent buckets. The large memory budget divides those before sorting, and
+ * All keys are in two adjacent buckets. The large memory budget sorts each at once, and
  * the tiny one merges runs. A join's tables are large enough for different keys with equal tags.
  */
 class LargeBucketTest {
