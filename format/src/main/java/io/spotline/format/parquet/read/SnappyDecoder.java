@@ -5,10 +5,12 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import io.spotline.api.MalformedRecordException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.stream.IntStream;
 
 /**
  * Decodes raw Snappy. A page of numbers has a literal and a copy of a few bytes for each value, on
- * which this loop takes half the time of the libraries; see journal/sql-speed.md.
+ * which the libraries are slow. The inner loop decodes such a pair, or a short copy alone, without
+ * a branch on their kinds; see journal/sql-speed.md.
  */
 final class SnappyDecoder {
     /**
@@ -20,9 +22,19 @@ final class SnappyDecoder {
             MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
     private static final int KIND_MASK = 3;
     private static final int LITERAL = 0;
+    // Copies whose offsets take 1, 2 and 4 bytes after the tag.
+    private static final int SHORT_COPY = 1;
+    private static final int MEDIUM_COPY = 2;
     private static final int LONG_COPY = 3;
     // A longer literal has its length after the tag.
     private static final int MAX_INLINE_LENGTH = 60;
+    // Such a literal, its tag and a copy of 3 bytes fit one word.
+    private static final int MAX_PAIR_LITERAL_LENGTH = 4;
+    private static final int LENGTH_MASK = 0xff;
+    // By tag, from the lowest byte: the length, the tag's part of the offset, and a 16-bit mask for
+    // the part after the tag. A literal and a long copy have the length LENGTH_MASK.
+    private static final int[] COPY_FIELDS =
+            IntStream.range(0, 256).map(SnappyDecoder::describeCopy).toArray();
 
     private SnappyDecoder() {}
 
@@ -43,54 +55,61 @@ final class SnappyDecoder {
         int target = outputStart;
         while (source < inputEnd && target < outputEnd) {
             long word = (long) LONGS.get(input, source);
-            int tag = (int) word & 0xff;
-            if ((tag & KIND_MASK) == LITERAL) {
-                int length = (tag >>> 2) + 1;
-                source++;
-                if (length < Long.BYTES) {
-                    LONGS.set(output, target, word >>> Byte.SIZE);
-                } else if (length <= 2 * Long.BYTES) {
-                    LONGS.set(output, target, (long) LONGS.get(input, source));
-                    LONGS.set(
-                            output,
-                            target + Long.BYTES,
-                            (long) LONGS.get(input, source + Long.BYTES));
-                } else {
-                    if (length > MAX_INLINE_LENGTH) {
-                        int byteCount = length - MAX_INLINE_LENGTH;
-                        length =
-                                Math.toIntExact(
-                                        (word >>> Byte.SIZE & ((1L << (Byte.SIZE * byteCount)) - 1))
-                                                + 1);
-                        source += byteCount;
-                    }
-                    System.arraycopy(input, source, output, target, length);
+            while (source < inputEnd - Long.BYTES && target < outputEnd) {
+                // All ones if a literal precedes the copy, and otherwise 0.
+                int literalMask = (((int) word & KIND_MASK) - 1) >> 31;
+                int copyStart = ((((int) word & 0xff) >>> 2) + 2) & literalMask;
+                int literalLength = copyStart + literalMask;
+                int copy = (int) (word >>> (Byte.SIZE * copyStart));
+                int fields = COPY_FIELDS[copy & 0xff];
+                int length = literalLength + (fields & LENGTH_MASK);
+                int offset = readOffset(copy, fields);
+                int origin = target - offset;
+                if (literalLength > MAX_PAIR_LITERAL_LENGTH
+                        || length > PADDING_BYTES
+                        || offset < Long.BYTES
+                        || origin < outputStart) {
+                    break;
                 }
-                source += length;
+                // For numbers, the loads have the addresses of earlier stores, which forward them.
+                long copyMask = -1L << (Byte.SIZE * literalLength);
+                long copied = (long) LONGS.get(output, origin) & copyMask;
+                LONGS.set(output, target, copied | (word >>> Byte.SIZE & ~copyMask));
+                copyWord(output, origin + Long.BYTES, output, target + Long.BYTES);
+                source += copyStart + 1 + (copy & KIND_MASK);
                 target += length;
-                // A copy follows nearly every literal, and a branch of its own is predicted better.
                 word = (long) LONGS.get(input, source);
-                tag = (int) word & 0xff;
-                if ((tag & KIND_MASK) == LITERAL || source >= inputEnd) {
-                    continue;
+            }
+            if (target >= outputEnd) {
+                break;
+            }
+            int kind = (int) word & KIND_MASK;
+            int length = (((int) word & 0xff) >>> 2) + 1;
+            source++;
+            if (kind == LITERAL) {
+                if (length > MAX_INLINE_LENGTH) {
+                    int byteCount = length - MAX_INLINE_LENGTH;
+                    long lengthMask = (1L << (Byte.SIZE * byteCount)) - 1;
+                    length = Math.toIntExact((word >>> Byte.SIZE & lengthMask) + 1);
+                    source += byteCount;
                 }
+                copyLiteral(input, source, output, target, length);
+                source += length;
+            } else {
+                int offset = (int) (word >>> Byte.SIZE);
+                if (kind == LONG_COPY) {
+                    source += Integer.BYTES;
+                } else {
+                    int fields = COPY_FIELDS[(int) word & 0xff];
+                    offset = readOffset((int) word, fields);
+                    length = fields & LENGTH_MASK;
+                    source += kind;
+                }
+                if (offset <= 0 || offset > target - outputStart) {
+                    throw new MalformedRecordException("a Snappy copy has the offset " + offset);
+                }
+                copyBytes(output, target - offset, target, length);
             }
-            int kind = tag & KIND_MASK;
-            // All ones for a copy with an offset of 2 or 4 bytes, and 0 for one with 11 bits.
-            int wideMask = -(kind >>> 1);
-            int length = (tag >>> 2 & (7 | wideMask)) + 4 - (wideMask & 3);
-            int offset =
-                    ((int) (word >>> Byte.SIZE) & (0xff | (wideMask & 0xff00)))
-                            | (tag << 3 & 0x700 & ~wideMask);
-            source += kind + 1;
-            if (kind == LONG_COPY) {
-                offset = (int) (word >>> Byte.SIZE);
-                source++;
-            }
-            if (offset <= 0 || offset > target - outputStart) {
-                throw new MalformedRecordException("a Snappy copy has the offset " + offset);
-            }
-            copyBytes(output, target - offset, target, length);
             target += length;
         }
         if (source != inputEnd || target != outputEnd) {
@@ -99,19 +118,43 @@ final class SnappyDecoder {
         }
     }
 
+    private static int describeCopy(int tag) {
+        return switch (tag & KIND_MASK) {
+            case SHORT_COPY ->
+                    (0xff << Short.SIZE) | ((tag >>> 5) << Byte.SIZE) | ((tag >>> 2 & 7) + 4);
+            case MEDIUM_COPY -> (0xffff << Short.SIZE) | ((tag >>> 2) + 1);
+            default -> LENGTH_MASK;
+        };
+    }
+
+    /** {@code copy} has the first bytes of a copy, and {@code fields} describe its tag. */
+    private static int readOffset(int copy, int fields) {
+        return (copy >>> Byte.SIZE & fields >>> Short.SIZE) | (fields & 0xff00);
+    }
+
+    private static void copyLiteral(
+            byte[] input, int source, byte[] output, int target, int length) {
+        if (length <= PADDING_BYTES) {
+            copyWord(input, source, output, target);
+            copyWord(input, source + Long.BYTES, output, target + Long.BYTES);
+        } else {
+            System.arraycopy(input, source, output, target, length);
+        }
+    }
+
+    private static void copyWord(byte[] input, int source, byte[] output, int target) {
+        LONGS.set(output, target, (long) LONGS.get(input, source));
+    }
+
     /** The ranges can overlap, which repeats their bytes. */
     private static void copyBytes(byte[] bytes, int source, int target, int length) {
         if (target - source < Long.BYTES) {
             for (int index = 0; index < length; index++) {
                 bytes[target + index] = bytes[source + index];
             }
-            return;
-        }
-        LONGS.set(bytes, target, (long) LONGS.get(bytes, source));
-        if (length > Long.BYTES) {
-            LONGS.set(bytes, target + Long.BYTES, (long) LONGS.get(bytes, source + Long.BYTES));
-            for (int index = 2 * Long.BYTES; index < length; index += Long.BYTES) {
-                LONGS.set(bytes, target + index, (long) LONGS.get(bytes, source + index));
+        } else {
+            for (int index = 0; index < length; index += Long.BYTES) {
+                copyWord(bytes, source + index, bytes, target + index);
             }
         }
     }
