@@ -8,6 +8,7 @@ import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.HeapSizes;
 import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,8 @@ final class TableBuilder<V> {
     private final Encoding<V> encoding;
     private final long maxHeapBytes;
     private HeapTable<V> table = new HeapTable<>();
+    // Has the rows with long keys until their range is known.
+    private DenseTable.Builder<V> longKeyRows = new DenseTable.Builder<>();
     private @Nullable EntrySorter sorter;
     private long heapBytes;
 
@@ -54,8 +57,22 @@ final class TableBuilder<V> {
             }
             table.addGroups(sorter, new EntryBuilder(encoding.layout), encoding.codec);
         }
-        BroadcastTable<V> finished = table.finishTable();
+        BroadcastTable<V> finished = finishTable();
         return _ -> finished;
+    }
+
+    private BroadcastTable<V> finishTable() {
+        DenseTable<V> denseTable = longKeyRows.tryBuildTable();
+        if (denseTable != null) {
+            return denseTable;
+        }
+        EntryBuilder entry = new EntryBuilder(encoding.layout);
+        longKeyRows.drainRows(
+                (value, key) -> {
+                    entry.setLongKey(key);
+                    table.addValue(entry, value);
+                });
+        return table.finishTable();
     }
 
     private void addRecord(V record) {
@@ -71,10 +88,12 @@ final class TableBuilder<V> {
             EntryBuilder entry =
                     (sorter == null ? encoding.encodeKey : encoding.encodeEntry).apply(record);
             heapBytes += entry.getKeyLength();
-            if (sorter == null) {
-                table.addValue(entry, record);
-            } else {
+            if (sorter != null) {
                 sorter.addEntry(entry);
+            } else if (encoding.layout.hasLongKey()) {
+                longKeyRows.addRow(entry.getKeyWord(), record);
+            } else {
+                table.addValue(entry, record);
             }
         } catch (Throwable cause) {
             throw context.recordFailure(record, cause);
@@ -83,7 +102,10 @@ final class TableBuilder<V> {
 
     private void startSorting() {
         EntrySorter newSorter = new EntrySorter(context.task(), encoding.layout);
-        table.drainValues(value -> newSorter.addEntry(encoding.encodeEntry.apply(value)));
+        Consumer<V> addEntry = value -> newSorter.addEntry(encoding.encodeEntry.apply(value));
+        longKeyRows.drainRows((value, _) -> addEntry.accept(value));
+        table.drainValues(addEntry);
+        longKeyRows = new DenseTable.Builder<>();
         table = new HeapTable<>();
         sorter = newSorter;
     }

@@ -19,8 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * All keys are in two adjacent buckets. The large memory budget sorts each at once, and
- * the tiny one merges runs. A join's tables are large enough for different keys with equal tags.
+ * All keys are in two adjacent buckets. The large memory budget sorts each at once, and the tiny
+ * one merges runs. A join's tables are large enough for different keys with equal tags.
  */
 class LargeBucketTest {
     private static final int KEY_COUNT = 20_000;
