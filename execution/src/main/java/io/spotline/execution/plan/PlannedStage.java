@@ -147,7 +147,8 @@ record PlannedStage(
             chain.addOperators(plan.cutIndex(), operators.size());
             Operator<Object> behindCut = chain.links.getFirst().operator;
             if (task.getPlanVersion() >= CutOperator.MIN_PLAN_VERSION
-                    && behindCut.passesRecordsToJobCode()) {
+                    && behindCut.passesRecordsToJobCode()
+                    && DeepCopiers.isCopyObservable(cutType)) {
                 chain.addLink(
                         chain.currentName,
                         task.getSpecializer()

@@ -23,6 +23,9 @@ import java.util.function.UnaryOperator;
  * its components, and a list that is not {@linkplain ListClasses#isReplaceable replaceable}.
  */
 public final class DeepCopiers {
+    /** The package of the classes that SQL generates, whose functions compare no references. */
+    public static final String QUERY_PACKAGE_NAME = "io.spotline.query";
+
     private static final ClassValue<UnaryOperator<Object>> COPIERS =
             new ClassValue<>() {
                 @Override
@@ -40,6 +43,11 @@ public final class DeepCopiers {
     @SuppressWarnings("unchecked")
     public static <T> UnaryOperator<T> getCopier(Class<T> type) {
         return (UnaryOperator<T>) COPIERS.get(type);
+    }
+
+    /** Returns false if no function that receives {@code type} can tell a value from its copy. */
+    public static boolean isCopyObservable(Class<?> type) {
+        return !type.getPackageName().equals(QUERY_PACKAGE_NAME);
     }
 
     /** Returns a handle from Object to Object: to the copy if that is equivalent. */

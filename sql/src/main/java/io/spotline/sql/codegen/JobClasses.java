@@ -14,6 +14,7 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 import io.spotline.api.ColumnName;
 import io.spotline.api.Decimal;
 import io.spotline.api.Descending;
+import io.spotline.format.codec.DeepCopiers;
 import io.spotline.sql.codegen.RowType.Component;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SqlType;
@@ -41,7 +42,7 @@ import java.util.function.Consumer;
 
 /** The class files of one job, and the Java types of SQL's values. */
 final class JobClasses {
-    static final String PACKAGE_NAME = "io.spotline.query";
+    static final String PACKAGE_NAME = DeepCopiers.QUERY_PACKAGE_NAME;
 
     // The engine's limit, in which a long or a double counts twice.
     private static final int MAX_SLOT_COUNT = 253;
