@@ -42,7 +42,7 @@ CATEGORIES = {
     "digests": r"hash4j|CRC32C",
     "cut": r"Copier|CutOperator|CopyBudget|HeapSizes",
     "codecs": r"spotline/\w+/(codec/(?!Bytes\.)|sink)|Codec",
-    "scatter": r"shuffle/(BucketBuffer|EntryBuilder)",
+    "scatter": r"shuffle/(Bucket|EntryBuilder)",
     "sort and tables": r"execution/shuffle",
     "files": r"FileChannelImpl|worker/disk",
     "block copies": r"spotline/\w+/partition",

@@ -108,13 +108,24 @@ final class EntryBatch {
      * one would stall a reader, whose branches depend on the entry.
      */
     private void prefetchEntries(int startIndex) {
+        int endIndex = Math.min(startIndex + PREFETCH_COUNT, entries.entryCount);
+        if (entries.canTouchEntries()) {
+            byte header = group.data[0];
+            for (int index = startIndex; index < endIndex; index++) {
+                entries.touchEntry((int) (group.references[index] & group.offsetMask), header);
+            }
+        } else {
+            loadEntries(startIndex, endIndex);
+        }
+        prefetchedEndIndex = endIndex < entries.entryCount ? endIndex : Integer.MAX_VALUE;
+    }
+
+    private void loadEntries(int startIndex, int endIndex) {
         long[] references = group.references;
         byte[] data = group.data;
         long offsetMask = group.offsetMask;
-        int entryCount = entries.entryCount;
-        int endIndex = Math.min(startIndex + PREFETCH_COUNT, entryCount);
         int lastOffset = entries.dataLength;
-        int meanEntryBytes = Math.min(lastOffset / entryCount, MAX_PREFETCHED_ENTRY_BYTES);
+        int meanEntryBytes = Math.min(lastOffset / entries.entryCount, MAX_PREFETCHED_ENTRY_BYTES);
         int sum = 0;
         for (int distance = 0; distance < meanEntryBytes; distance += CACHE_LINE_BYTES) {
             int endDistance = Math.min(distance + CACHE_LINE_BYTES, meanEntryBytes);
@@ -124,7 +135,6 @@ final class EntryBatch {
             }
         }
         prefetchedSum = sum;
-        prefetchedEndIndex = endIndex < entryCount ? endIndex : Integer.MAX_VALUE;
     }
 
     private int findGroupEnd(int startIndex) {

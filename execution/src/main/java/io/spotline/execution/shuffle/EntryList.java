@@ -31,7 +31,7 @@ public final class EntryList {
     int keyDistance = NO_DISTANCE;
     int valueDistance = NO_DISTANCE;
     // The length of every entry with a long key, which saves the cache miss for an offset.
-    int commonLength = NO_DISTANCE;
+    private int commonLength = NO_DISTANCE;
 
     private final ByteReader reader = new ByteReader();
 
@@ -59,6 +59,25 @@ public final class EntryList {
                         ? offset + valueDistance
                         : layout.findValue(data, offset));
         return reader;
+    }
+
+    /** Returns whether there are entries, and {@link #touchEntry} applies to all. */
+    boolean canTouchEntries() {
+        // The distances determine the key slot, and with the length the whole header.
+        return entryCount > 0
+                && commonLength != NO_DISTANCE
+                && commonLength <= EntryLayout.EXTENDED_LENGTH
+                && keyDistance != NO_DISTANCE
+                && valueDistance != NO_DISTANCE;
+    }
+
+    /**
+     * Prefetches an entry by storing the common header in it and in its successor or the padding.
+     * The misses of stores overlap better than those of loads; see journal/cache-misses.md.
+     */
+    void touchEntry(int offset, byte header) {
+        buffers.data[offset] = header;
+        buffers.data[offset + commonLength] = header;
     }
 
     boolean hasEqualKey(int index, EntryList other, int otherIndex) {
