@@ -200,7 +200,7 @@ final class SchedulerComponents {
                         new ProtectionReconciler(fleet, replicator, shardRepairer, checkpoints),
                         outbox);
 
-        storeCopyPolicy = new StoreCopyPolicy(fleet, planner, bandwidth, outbox);
+        storeCopyPolicy = new StoreCopyPolicy(planner, outbox);
         health = new HealthMonitor(jobsById.values(), fleet, ledger, outbox);
         FailureHandler failures =
                 new FailureHandler(
@@ -224,7 +224,7 @@ final class SchedulerComponents {
                         fleet,
                         divisions,
                         copyCosts,
-                        new PiecePolicy(fleet, planner, copyCosts),
+                        new PiecePolicy(fleet, planner),
                         leases,
                         classifier,
                         outbox);

@@ -9,9 +9,4 @@ package io.spotline.scheduler.estimate;
  * @param burstFraction the fraction of the fleet that a burst takes
  */
 public record RevocationRates(
-        double unannouncedRate, double announcedRate, double burstRate, double burstFraction) {
-    /** Returns the losses per worker and second, those in bursts included. */
-    public double computeTotalLossRate() {
-        return unannouncedRate + announcedRate + burstRate * burstFraction;
-    }
-}
+        double unannouncedRate, double announcedRate, double burstRate, double burstFraction) {}

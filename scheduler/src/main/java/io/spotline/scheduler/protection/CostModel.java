@@ -28,9 +28,9 @@ record CostModel(
         double remainingSeconds,
         long nowMicros) {
     /** Signing and checksums, beside the sender's half of the cost of a copy. */
-    static final double UPLOAD_CPU_SECONDS_PER_BYTE = 2e-9;
+    private static final double UPLOAD_CPU_SECONDS_PER_BYTE = 2e-9;
 
-    static final double UPLOAD_CPU_SECONDS_PER_FILE = 4e-3;
+    private static final double UPLOAD_CPU_SECONDS_PER_FILE = 4e-3;
 
     /** One level of a rebuild waits for its slowest task, plus the round trips to start it. */
     static final double LEVEL_OVERHEAD_SECONDS = 0.005;
@@ -39,6 +39,11 @@ record CostModel(
 
     /** The first progress report, the split, the lease and a second, corrective split. */
     private static final double DIVIDED_LEVEL_SETUP_COUNT = 10;
+
+    /**
+     * A run takes a request per shard, as many if it is decoded, and a row of each reader's table.
+     */
+    private static final double RUN_REQUESTS_PER_COLUMN = 2.5;
 
     int getWorkerCount() {
         return losses.workerCount();
@@ -71,6 +76,21 @@ record CostModel(
                                     + seconds / slotCount);
         }
         return seconds + LEVEL_OVERHEAD_SECONDS;
+    }
+
+    /** Returns Young's interval for the runs of an attempt, which a lost worker has to repeat. */
+    double computeRunIntervalSeconds(int columnCount) {
+        double runSeconds = RUN_REQUESTS_PER_COLUMN * columnCount * copyCost.getSecondsPerRequest();
+        return Math.sqrt(2 * runSeconds / losses.computeFileLossRate(1));
+    }
+
+    /** Returns Young's interval for the batches in which a running stage gets its parity. */
+    double computeParityIntervalSeconds(int parityCount) {
+        double batchSeconds = priceRequests((double) getWorkerCount() * parityCount);
+        return Math.sqrt(
+                2
+                        * batchSeconds
+                        / (1e-12 + losses.getRate(Hazard.BURST) * losses.rates().burstFraction()));
     }
 
     /** Returns the time that the fleet needs to receive {@code byteCount} bytes of copies. */

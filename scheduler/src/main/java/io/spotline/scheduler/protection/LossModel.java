@@ -9,7 +9,7 @@ import io.spotline.scheduler.estimate.RevocationRates;
  */
 record LossModel(RevocationRates rates, double minTotalLossRate, int workerCount) {
     /** The assumed fraction of bursts that no worker survives. */
-    static final double TOTAL_LOSS_FRACTION = 0.1;
+    private static final double TOTAL_LOSS_FRACTION = 0.1;
 
     /** The standard deviation of the fraction of the fleet that a burst takes. */
     private static final double BURST_FRACTION_DEVIATION = 0.03;
@@ -47,6 +47,17 @@ record LossModel(RevocationRates rates, double minTotalLossRate, int workerCount
     /** Returns the fraction of all copies and shards that is lost per second outside bursts. */
     double getAttritionRate() {
         return rates.unannouncedRate() + rates.announcedRate();
+    }
+
+    /**
+     * Returns the losses per second of one unfinished result that {@code copyCount} workers hold.
+     */
+    double computeFileLossRate(int copyCount) {
+        // A notice does not save a running attempt, and a lost copy is replaced at once.
+        return (copyCount == 1 ? getAttritionRate() : 0)
+                + getRate(Hazard.BURST)
+                        * computeDamage(Hazard.BURST, Protection.createCopies(copyCount), 1, 0)
+                                .fraction();
     }
 
     /** {@code repairSeconds} is the time for which a lost copy or shard stays missing. */

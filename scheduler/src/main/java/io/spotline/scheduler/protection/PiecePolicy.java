@@ -1,9 +1,7 @@
 package io.spotline.scheduler.protection;
 
 import io.spotline.scheduler.PolicyKind;
-import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.estimate.DivisionCost;
-import io.spotline.scheduler.estimate.RevocationRates;
 import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.Task;
 import org.jspecify.annotations.Nullable;
@@ -19,18 +17,14 @@ public final class PiecePolicy {
     /** Bounds the leader's messages for pieces to 200 per second and copy. */
     private static final long INTERVAL_MICROS_PER_SLOT = 5000;
 
-    private static final int MAX_COPY_COUNT = 10;
-
     public record Protection(int copyCount, long intervalMicros) {}
 
     private final Fleet fleet;
     private final ProtectionPlanner planner;
-    private final CopyCostEstimator copyCosts;
 
-    public PiecePolicy(Fleet fleet, ProtectionPlanner planner, CopyCostEstimator copyCosts) {
+    public PiecePolicy(Fleet fleet, ProtectionPlanner planner) {
         this.fleet = fleet;
         this.planner = planner;
-        this.copyCosts = copyCosts;
     }
 
     /**
@@ -38,8 +32,8 @@ public final class PiecePolicy {
      */
     public @Nullable Protection chooseProtection(Task task, DivisionCost cost) {
         PolicyKind policy = task.stage.job.policy;
-        RevocationRates rates = planner.getRates();
-        if (!policy.makesCopies() || rates == null) {
+        CostModel model = planner.findModel(task.stage.job);
+        if (!policy.makesCopies() || model == null) {
             return null;
         }
         double taskSeconds = task.estimateMicros() / 1e6;
@@ -52,27 +46,29 @@ public final class PiecePolicy {
                                 10 * MIN_INTERVAL_MICROS));
         double copySeconds =
                 cost.outputSeconds()
-                        + copyCosts.estimateCost().secondsPerFile()
-                                * taskSeconds
-                                * 1e6
-                                / intervalMicros;
-        // On average, half of the task is done when a loss comes.
-        double burstSeconds = Math.min(1, rates.burstRate() * taskSeconds) * taskSeconds / 2;
-        double bestSeconds =
-                Math.min(1, rates.computeTotalLossRate() * taskSeconds) * taskSeconds / 2;
+                        + model.copyCost().secondsPerFile() * taskSeconds * 1e6 / intervalMicros;
+        double bestSeconds = estimateLostSeconds(model, 1, taskSeconds);
         int bestCount = 1;
-        int maxCount = policy.isAdaptive() ? MAX_COPY_COUNT : policy.getFixedCopyCount();
+        int maxCount =
+                policy.isAdaptive() ? ProtectionPolicy.MAX_COPY_COUNT : policy.getFixedCopyCount();
         for (int count = 2; count <= Math.min(maxCount, fleet.getWorkerCount()); count++) {
             double seconds =
                     cost.movedSeconds()
                             + cost.setupSeconds()
                             + (count - 1) * copySeconds
-                            + burstSeconds * Math.pow(rates.burstFraction(), count);
+                            + estimateLostSeconds(model, count, taskSeconds);
             if (seconds < bestSeconds) {
                 bestSeconds = seconds;
                 bestCount = count;
             }
         }
         return bestCount > 1 ? new Protection(bestCount, intervalMicros) : null;
+    }
+
+    /** On average, half of the task is done when a loss comes. */
+    private static double estimateLostSeconds(CostModel model, int copyCount, double taskSeconds) {
+        return Math.min(1, model.losses().computeFileLossRate(copyCount) * taskSeconds)
+                * taskSeconds
+                / 2;
     }
 }

@@ -62,6 +62,7 @@ public final class ProtectionPlanner implements JobListener {
     private final Set<StageRun> changedStages = new LinkedHashSet<>();
 
     private final Map<JobRun, TotalLosses> totalLossesByJob = new HashMap<>();
+    private final Map<JobRun, CostModel> modelsByJob = new HashMap<>();
 
     private long nextEvaluationMicros;
 
@@ -96,6 +97,7 @@ public final class ProtectionPlanner implements JobListener {
     public void removeJob(JobRun job) {
         changedStages.removeIf(stage -> stage.job == job);
         totalLossesByJob.remove(job);
+        modelsByJob.remove(job);
     }
 
     /** Call when {@code stage} has been resolved. Its layout is chosen before its first lease. */
@@ -124,9 +126,9 @@ public final class ProtectionPlanner implements JobListener {
         return rates == null ? 0 : rates.unannouncedRate();
     }
 
-    /** Returns null before the first evaluation. */
-    @Nullable RevocationRates getRates() {
-        return rates;
+    /** Returns the latest prices and hazards of {@code job}; null before its first evaluation. */
+    @Nullable CostModel findModel(JobRun job) {
+        return modelsByJob.get(job);
     }
 
     public void evaluateIfDue(List<JobRun> jobs) {
@@ -152,6 +154,7 @@ public final class ProtectionPlanner implements JobListener {
         }
         for (JobRun job : jobs) {
             CostModel model = createModel(job, rates, jobs.size());
+            modelsByJob.put(job, model);
             if (isDue) {
                 evaluatePlan(job, model);
             }

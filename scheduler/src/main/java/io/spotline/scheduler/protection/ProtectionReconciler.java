@@ -28,12 +28,7 @@ public final class ProtectionReconciler {
     /** Bounds the runs of a stage, each of which is a row of every reader's table. */
     private static final long RUN_INTERVAL_MICROS_PER_SLOT = 7500;
 
-    /**
-     * A batch of parity has this many bytes per relay. Smaller ones delayed tasks more than they
-     * saved.
-     */
-    private static final double PARITY_BATCH_BYTES = 4 << 20;
-
+    /** Bounds the leader's passes over a running stage's files. */
     private static final double MAX_PARITY_BATCH_COUNT = 10;
 
     /**
@@ -102,8 +97,13 @@ public final class ProtectionReconciler {
         if (stage.job.policy.makesCopies() && Objects.requireNonNull(stage.copies.grid).isShuffle) {
             stage.copies.runIntervalMicros =
                     Math.max(
-                            MIN_RUN_INTERVAL_MICROS,
-                            fleet.scaleInterval(RUN_INTERVAL_MICROS_PER_SLOT));
+                            (long)
+                                    (1e6
+                                            * costs.model.computeRunIntervalSeconds(
+                                                    protection.columnCount())),
+                            Math.max(
+                                    MIN_RUN_INTERVAL_MICROS,
+                                    fleet.scaleInterval(RUN_INTERVAL_MICROS_PER_SLOT)));
         }
         stage.job.addDecision(
                 describeDecision(costs, "layout", "send the stripes of " + stage + " to relays")
@@ -123,18 +123,14 @@ public final class ProtectionReconciler {
             copyCount *= 2;
             copies.parityCount =
                     protection.parityCount() * grid.columnCount / protection.columnCount();
-            double batchCount =
-                    costs.size.storedBytes()
-                            / costs.model.getWorkerCount()
-                            / grid.columnCount
-                            / PARITY_BATCH_BYTES;
+            double intervalSeconds =
+                    Math.max(
+                            costs.model.computeParityIntervalSeconds(copies.parityCount),
+                            costs.workSeconds / MAX_PARITY_BATCH_COUNT);
             copies.parityIntervalMicros =
                     Math.max(
                             MIN_RUN_INTERVAL_MICROS,
-                            (long)
-                                    (1e6
-                                            * costs.workSeconds
-                                            / Math.clamp(batchCount, 1, MAX_PARITY_BATCH_COUNT)));
+                            (long) (1e6 * Math.min(intervalSeconds, costs.workSeconds)));
         }
         copies.needsParallelRepair =
                 Math.max(

@@ -1,10 +1,13 @@
 package io.spotline.scheduler.protection;
 
 import io.spotline.scheduler.model.CheckpointState;
+import io.spotline.scheduler.model.Partition;
 import io.spotline.scheduler.model.StageRun;
 import java.util.List;
 
-/** Decides which checkpoints the store has room for. A job uploads one of its plan at a time. */
+/**
+ * Decides which uploads the store has room for. A job uploads one checkpoint of its plan at a time.
+ */
 final class StoreBudget {
     /**
      * A checkpoint that restores no faster than its stage recomputes only occupies the store. A
@@ -21,7 +24,23 @@ final class StoreBudget {
     /** The part of the store's bandwidth that checkpoints would use if all branches were alike. */
     private static final double MAX_BRANCH_STORE_FRACTION = 0.25;
 
+    /** The part that store copies would use if all files were alike. */
+    private static final double MAX_STORE_COPY_FRACTION = 0.05;
+
+    /** Assumed for store copies until a checkpoint has measured the bandwidth. */
+    private static final double DEFAULT_STORE_BYTES_PER_SECOND = 10e6;
+
     private StoreBudget() {}
+
+    /** Returns whether {@code file} is small enough for its work to be uploaded by itself. */
+    static boolean admitsStoreCopy(Partition file, CostModel model) {
+        double storeBytesPerSecond =
+                model.storeBytesPerSecond() > 0
+                        ? model.storeBytesPerSecond()
+                        : DEFAULT_STORE_BYTES_PER_SECOND;
+        return file.storedBytes * 1e6 / file.computeMicros * model.slotCount()
+                <= MAX_STORE_COPY_FRACTION * storeBytesPerSecond;
+    }
 
     /** Returns whether the upload of the stage is short enough for the work that it protects. */
     static boolean admitsCheckpoint(StageCosts costs) {

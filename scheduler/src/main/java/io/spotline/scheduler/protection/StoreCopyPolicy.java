@@ -1,10 +1,7 @@
 package io.spotline.scheduler.protection;
 
 import io.spotline.protocol.message.PolicyDecision;
-import io.spotline.scheduler.estimate.RevocationRates;
-import io.spotline.scheduler.estimate.StoreBandwidthEstimator;
 import io.spotline.scheduler.model.Division;
-import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
 import io.spotline.scheduler.model.Piece;
@@ -15,52 +12,30 @@ import io.spotline.scheduler.model.StageRun;
  * before its stage completes. journal/saved-pieces.md has the simulations.
  */
 public final class StoreCopyPolicy {
-    /** The part of the store's bandwidth that the fleet would use if all its files were alike. */
-    private static final double MAX_STORE_FRACTION = 0.05;
-
-    /** Assumed until a checkpoint has measured the bandwidth. */
-    private static final double DEFAULT_STORE_BYTES_PER_SECOND = 10e6;
-
-    private final Fleet fleet;
     private final ProtectionPlanner planner;
-    private final StoreBandwidthEstimator bandwidth;
     private final Outbox outbox;
 
-    public StoreCopyPolicy(
-            Fleet fleet,
-            ProtectionPlanner planner,
-            StoreBandwidthEstimator bandwidth,
-            Outbox outbox) {
-        this.fleet = fleet;
+    public StoreCopyPolicy(ProtectionPlanner planner, Outbox outbox) {
         this.planner = planner;
-        this.bandwidth = bandwidth;
         this.outbox = outbox;
     }
 
     /** Returns whether to upload {@code file}, and logs that decision for a stage's first. */
     public boolean chooseUpload(Partition file) {
         StageRun stage = file.stage;
-        RevocationRates rates = planner.getRates();
-        if (!stage.job.policy.isAdaptive() || rates == null) {
+        CostModel model = planner.findModel(stage.job);
+        if (!stage.job.policy.isAdaptive()
+                || model == null
+                || !StoreBudget.admitsStoreCopy(file, model)) {
             return false;
         }
-        int slotCount = Math.max(1, fleet.getSlotCount());
         double workSeconds = file.computeMicros / 1e6;
-        double storeBytesPerSecond =
-                bandwidth.getBytesPerSecond() > 0
-                        ? bandwidth.getBytesPerSecond()
-                        : DEFAULT_STORE_BYTES_PER_SECOND;
-        if (file.storedBytes / workSeconds * slotCount > MAX_STORE_FRACTION * storeBytesPerSecond) {
-            return false;
-        }
-        double exposureSeconds = estimateExposureSeconds(file, slotCount);
+        double exposureSeconds = estimateExposureSeconds(file, model.slotCount());
         double lossSeconds =
-                Math.min(1, rates.burstRate() * exposureSeconds)
-                        * LossModel.TOTAL_LOSS_FRACTION
-                        * workSeconds;
-        double costSeconds =
-                CostModel.UPLOAD_CPU_SECONDS_PER_FILE
-                        + file.storedBytes * CostModel.UPLOAD_CPU_SECONDS_PER_BYTE;
+                Math.min(1, model.losses().getRate(Hazard.TOTAL_LOSS) * exposureSeconds)
+                        * workSeconds
+                        / model.slotCount();
+        double costSeconds = model.priceUploads((double) file.storedBytes, 1);
         if (lossSeconds <= costSeconds) {
             return false;
         }
@@ -74,8 +49,8 @@ public final class StoreCopyPolicy {
                             .putInputs("file_bytes", (double) file.storedBytes)
                             .putInputs("file_work_seconds", workSeconds)
                             .putInputs("exposure_seconds", exposureSeconds)
-                            .putInputs("bursts_per_hour", rates.burstRate() * 3600)
-                            .putInputs("store_bytes_per_second", storeBytesPerSecond)
+                            .putInputs("bursts_per_hour", model.losses().rates().burstRate() * 3600)
+                            .putInputs("store_bytes_per_second", model.storeBytesPerSecond())
                             .setExpectedGainSeconds(lossSeconds - costSeconds)
                             .build());
         }

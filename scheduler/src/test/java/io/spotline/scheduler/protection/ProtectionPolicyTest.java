@@ -158,6 +158,17 @@ class ProtectionPolicyTest {
                 .isCloseTo(unprotectedSeconds / 2, withinPercentage(5));
     }
 
+    @Test
+    void spacesRunsAndBatchesOfParityByYoungsInterval() {
+        CostModel model = assessSecondStage().model;
+
+        // 25 requests of 1.31 ms, against 0.002 single losses and 0.0025 losses in bursts per
+        // second
+        assertThat(model.computeRunIntervalSeconds(10)).isCloseTo(3.82, withinPercentage(1));
+        // 20 requests, against the bursts alone
+        assertThat(model.computeParityIntervalSeconds(20)).isCloseTo(4.58, withinPercentage(1));
+    }
+
     private Protection chooseOnWorkers() {
         return ProtectionPolicy.chooseProtection(assessSecondStage(), false);
     }
