@@ -37,6 +37,11 @@ public final class AttemptClassifier {
     /** Longer than the interval between the progress reports of an attempt. */
     private static final long MAX_SILENCE_MICROS = 8_000_000;
 
+    private static final double MAX_STARVED_WORK_FRACTION = 0.5;
+
+    /** The second attempt of a starved one must be expected to end this much earlier. */
+    private static final long MIN_GAIN_MICROS = 200_000;
+
     /** A task is divided only if moving it would take less than this fraction of its time. */
     private static final double MAX_MOVED_FRACTION = 0.5;
 
@@ -48,6 +53,8 @@ public final class AttemptClassifier {
         NORMAL,
         /** Waits for a slot of its worker, and would start earlier on an idle one. */
         QUEUED,
+        /** Waits for a CPU so much that another worker could repeat its range before it ends. */
+        STARVED,
         /** Takes much longer than the other tasks of its stage. */
         STRAGGLING,
         /** Has neither consumed nor emitted a record for much longer than a task takes. */
@@ -79,7 +86,34 @@ public final class AttemptClassifier {
         if (isHanging(attempt)) {
             return Status.HANGING;
         }
-        return isStraggling(attempt) ? Status.STRAGGLING : Status.NORMAL;
+        if (isStraggling(attempt)) {
+            return Status.STRAGGLING;
+        }
+        return isStarved(attempt) ? Status.STARVED : Status.NORMAL;
+    }
+
+    /** A task that is not worth dividing is mostly traffic, to which a duplicate would add. */
+    private boolean isStarved(Attempt attempt) {
+        double workFraction = attempt.forecast.workFraction;
+        if (workFraction > MAX_STARVED_WORK_FRACTION
+                || attempt.forecast.requestMicros != 0
+                || attempt.isAwaitingPieces
+                || attempt.task.stage.usesStore()
+                || attempt.task.stage.hasCommand()
+                || !isWorthDividing(attempt)) {
+            return false;
+        }
+        long nowMicros = outbox.getNowMicros();
+        long remainingMicros = SlotForecast.estimateRemainingMicros(attempt, nowMicros);
+        long slotMicros = attempt.getSlotMicros(nowMicros);
+        double fetchSeconds =
+                attempt.extracts.isEmpty()
+                        ? DivisionCost.estimateSendSeconds(attempt.task, copyCosts.estimateCost())
+                        : 0;
+        double repetitionMicros =
+                1e6 * fetchSeconds + workFraction * (double) (slotMicros + remainingMicros);
+        // A short wait predicts little of a long remainder.
+        return Math.min(remainingMicros, 2 * slotMicros) > MIN_GAIN_MICROS + repetitionMicros;
     }
 
     public boolean isNormal(Attempt attempt) {

@@ -136,7 +136,7 @@ public final class Speculator {
                 Status status = classifier.classifyAttempt(attempt);
                 if (status == Status.QUEUED) {
                     attempts.cancelAttempt(attempt);
-                } else if (status != Status.NORMAL) {
+                } else if (status == Status.STRAGGLING || status == Status.HANGING) {
                     health.recordStraggler(attempt.worker);
                 }
                 return;
