@@ -3,6 +3,7 @@
 
 import csv
 import dataclasses
+import itertools
 import math
 import shutil
 import statistics
@@ -10,6 +11,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +32,8 @@ from sql_inputs import (
 
 DEFAULT_SCALES = {"tpch": 30, "tpcds": 10, "intervals": 100}
 PEERS = ["spark", "duckdb"]
+# A request comes from a running client, and a command starts a JVM. Both include the planning.
+CLIENTS = ["request", "command"]
 SPARK_PROPERTIES = {
     "spark.locality.wait": "0ms",
     "spark.sql.autoBroadcastJoinThreshold": "64m",
@@ -42,6 +46,8 @@ SPARK_PROPERTIES = {
     "spark.sql.files.maxPartitionBytes": "64m",
 }
 Rows = list[list[str]]
+# Of each round, by query and then by engine.
+Seconds = dict[str, dict[str, list[float]]]
 
 
 def read_rows(paths: Iterable[Path]) -> Rows:
@@ -83,10 +89,13 @@ def has_equal_rows(actual: Rows, expected: Rows) -> bool:
 
 
 def run_spotline_query(
-    cluster: SpotlineCluster, views: str, query: str
+    cluster: SpotlineCluster,
+    run_script: Callable[[str, Path], Run],
+    views: str,
+    query: str,
 ) -> tuple[Run, Rows]:
     output_directory = cluster.data_directory / f"output-{cluster.job_count}"
-    run = cluster.run_script(views + format_copy(query, "result"), output_directory)
+    run = run_script(views + format_copy(query, "result"), output_directory)
     rows = read_rows(output_directory.glob("result/part-*"))
     shutil.rmtree(output_directory, ignore_errors=True)
     return run, rows
@@ -130,8 +139,12 @@ def start_engines(
     )
     cluster = stack.enter_context(start_spotline(benchmark, benchmark.fleets[0]))
     engines: dict[str, Callable[[str], tuple[Run, Rows]]] = {
-        "spotline": lambda query: run_spotline_query(cluster, views, query),
+        "request": partial(run_spotline_query, cluster, cluster.request_script, views)
     }
+    if not benchmark.options.skip_command:
+        engines["command"] = partial(
+            run_spotline_query, cluster, cluster.run_script, views
+        )
     if benchmark.options.suite != "intervals":
         engines["duckdb"] = lambda query: run_duckdb_query(duckdb, query)
     if not benchmark.options.skip_spark:
@@ -151,23 +164,26 @@ def start_engines(
     return engines
 
 
-def summarize_runs(benchmark: Benchmark, runs: dict[str, dict[str, list[Run]]]) -> int:
-    """Report the medians, and the geometric means of Spotline's time over each peer's."""
-    rows: list[dict[str, Any]] = []
-    for name, runs_by_engine in runs.items():
-        row: dict[str, Any] = {"query": name}
-        for engine, engine_runs in runs_by_engine.items():
-            row[engine] = statistics.median(run.wall_seconds for run in engine_runs)
-        row["command"] = statistics.median(
-            run.details["command_seconds"] for run in runs_by_engine["spotline"]
-        )
-        rows.append(row)
+def summarize_runs(benchmark: Benchmark, seconds: Seconds) -> int:
+    """Report the medians, and each round's geometric mean of Spotline's time over a peer's."""
+    rows: list[dict[str, Any]] = [
+        {"query": name}
+        | {engine: statistics.median(times) for engine, times in by_engine.items()}
+        for name, by_engine in seconds.items()
+    ]
     totals: dict[str, Any] = {}
-    for peer in (peer for peer in PEERS if peer in rows[0]):
-        for column in ("spotline", "command"):
-            ratios = [row[column] / row[peer] for row in rows]
-            totals[f"{column}_per_{peer}"] = statistics.geometric_mean(ratios)
-            totals[f"worst_{column}_per_{peer}"] = max(ratios)
+    for peer, column in itertools.product(PEERS, ["job", *CLIENTS]):
+        if peer in rows[0] and column in rows[0]:
+            totals[f"{column}_per_{peer}"] = [
+                statistics.geometric_mean(
+                    by_engine[column][index] / by_engine[peer][index]
+                    for by_engine in seconds.values()
+                )
+                for index in range(benchmark.options.rounds)
+            ]
+            totals[f"worst_{column}_per_{peer}"] = list(
+                max((row[column] / row[peer], row["query"]) for row in rows)
+            )
     return benchmark.report_summary(rows, **totals)
 
 
@@ -186,9 +202,10 @@ def main() -> int:
         "--queries", nargs="+", help="their names, such as q1; default: all"
     )
     parser.add_argument("--skip-spark", action="store_true", help="for a quicker run")
+    parser.add_argument("--skip-command", action="store_true", help="for a quicker run")
     parser.add_argument("--warm-ups", type=int, default=1, help="untimed rounds")
     benchmark = Benchmark(parser)
-    runs: dict[str, dict[str, list[Run]]] = defaultdict(lambda: defaultdict(list))
+    seconds: Seconds = defaultdict(lambda: defaultdict(list))
     with ExitStack() as stack:
         duckdb = stack.enter_context(start_duckdb(benchmark, benchmark.fleets[0]))
         directory = prepare_input(benchmark, duckdb)
@@ -203,7 +220,7 @@ def main() -> int:
                 expected = (
                     read_rows(directory.glob("expected.csv")) or results["duckdb"][1]
                 )
-                if not has_equal_rows(results["spotline"][1], expected):
+                if not has_equal_rows(results["request"][1], expected):
                     benchmark.problems.append(
                         f"{name}: the rows differ from the expected ones"
                     )
@@ -211,16 +228,22 @@ def main() -> int:
                     # Each engine has its own digests, and only Spotline's must repeat.
                     benchmark.record_run(
                         run
-                        if engine == "spotline"
+                        if engine in CLIENTS
                         else dataclasses.replace(run, digests={"": ""}),
-                        directory / name / engine,
+                        directory
+                        / name
+                        / ("spotline" if engine in CLIENTS else engine),
                         query=name,
                         engine=engine,
                         round=round_index,
                     )
                     if round_index >= 0:
-                        runs[name][engine].append(run)
-    return summarize_runs(benchmark, runs)
+                        seconds[name][engine].append(
+                            run.details.get(f"{engine}_seconds", run.wall_seconds)
+                        )
+                if round_index >= 0:
+                    seconds[name]["job"].append(results["request"][0].wall_seconds)
+    return summarize_runs(benchmark, seconds)
 
 
 if __name__ == "__main__":

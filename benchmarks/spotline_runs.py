@@ -6,9 +6,14 @@ import os
 import shutil
 import subprocess
 import time
+import urllib.error
+import urllib.request
+import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import cached_property
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +21,7 @@ from harness import EXAMPLES_JAR, SPOTLINE, Benchmark, Conditions, Digests, Flee
 from store_log import analyze_store_log
 
 NIGHTLY_CLASS = "nightly.NightlyPipeline"
+FINAL_STATES = {"completed": "completed", "failed": "failed", "cancelled": "failed"}
 
 
 def run_command(
@@ -76,8 +82,7 @@ def create_run(report_path: Path, output_directory: Path | str) -> Run:
             f"spotline wrote no report; see {report_path.parent / 'client.log'}"
         )
     report: dict[str, Any] = json.loads(report_path.read_text())
-    states = {"completed": "completed", "failed": "failed", "cancelled": "failed"}
-    state = states.get(report["state"], "timeout")
+    state = FINAL_STATES.get(report["state"], "timeout")
     details = {
         name: value for name, value in report.items() if not isinstance(value, list)
     }
@@ -140,6 +145,63 @@ class SpotlineCluster:
         command_seconds = time.monotonic() - start_time
         run = create_run(report_path, output_directory)
         run.details["command_seconds"] = command_seconds
+        return run
+
+    @cached_property
+    def leader_address(self) -> str:
+        arguments = ["cluster", "status", self.get_cluster_option(), "--json"]
+        status = json.loads(run_command(self.log_directory, *arguments, check=True))
+        return next(
+            str(node["api_address"])
+            for node in status["coordinators"]
+            if node["role"] == "leader"
+        )
+
+    def send_request(self, path: str, body: dict[str, Any] | None = None) -> str:
+        """Return the reply of the REST API."""
+        token_path = self.data_directory / "cluster" / "credentials" / "api-token"
+        token = token_path.read_text().strip()
+        request = urllib.request.Request(
+            f"http://{self.leader_address}{path}",
+            None if body is None else json.dumps(body).encode(),
+            {"Authorization": f"Bearer {token}"},
+        )
+        while True:
+            try:
+                with urllib.request.urlopen(request) as response:
+                    return str(response.read().decode())
+            except urllib.error.HTTPError as error:
+                reply = error.read().decode()
+                if (
+                    error.code != HTTPStatus.SERVICE_UNAVAILABLE
+                    or "planning" not in reply
+                ):
+                    raise RuntimeError(f"{path} returned {reply}") from error
+
+    def request_script(self, script: str, output_directory: Path) -> Run:
+        """The wall time is the job's. request_seconds includes the planning and the requests."""
+        self.job_count += 1
+        report_path = self.log_directory / f"report-{self.job_count}.json"
+        submission = {
+            "idempotency_key": str(uuid.uuid4()),
+            "sql": {"text": script},
+            "output_uri": str(output_directory),
+        }
+        # The first request also looks up the leader's address.
+        self.send_request("/v1/cluster")
+        start_time = time.monotonic()
+        job_id = json.loads(self.send_request("/v1/jobs", submission))["job_id"]
+        while True:
+            report = self.send_request(f"/v1/jobs/{job_id}?wait_seconds=10")
+            request_seconds = time.monotonic() - start_time
+            if (
+                json.loads(report)["state"] in FINAL_STATES
+                or request_seconds > self.timeout_seconds
+            ):
+                break
+        report_path.write_text(report)
+        run = create_run(report_path, output_directory)
+        run.details["request_seconds"] = request_seconds
         return run
 
     def submit_job(
