@@ -13,36 +13,45 @@ import java.util.List;
  * row, and any other entry has the least start and the greatest end of a child.
  *
  * @param level 0 for a leaf
- * @param words for each entry the greatest end up to it, and then for each its start, its end and
- *     its reference: an offset in {@code rows}, or the index of a child
+ * @param words for each group of consecutive entries its least start and its greatest end, and then
+ *     for each entry its start, its end and its reference: an offset in {@code rows}, or the index
+ *     of a child
  * @param rows the encoded rows of a leaf; otherwise one row, which supplies the key
  */
 @SuppressWarnings("ArrayRecordComponent") // The engine compares encodings.
-record IntervalNode(int level, long[] words, byte[] rows) {
-    private static final int MAX_ENTRY_COUNT = 16;
+record IntervalNode(int level, int entryCount, long[] words, byte[] rows) {
+    // The objects of a few large nodes stay in the processor's cache, and a search reads only the
+    // groups that overlap. See journal/sql-speed.md.
+    private static final int GROUP_ENTRY_COUNT = 16;
+    private static final int MAX_ENTRY_COUNT = 16 * GROUP_ENTRY_COUNT;
     private static final int MAX_ROW_BYTES = 16 << 10;
+    private static final int GROUP_FIELD_COUNT = 2;
     private static final int FIELD_COUNT = 3;
 
-    int getEntryCount() {
-        return words.length / (FIELD_COUNT + 1);
-    }
-
-    /** Returns the first entry that ends after {@code position}, or the number of entries. */
-    int findFirstEntry(long position) {
-        int index = 0;
-        for (int entryCount = getEntryCount(); index < entryCount && words[index] <= position; ) {
-            index++;
+    /** Returns the first entry from {@code index} that overlaps the interval, or -1. */
+    int findOverlap(int index, long start, long end) {
+        while (index < entryCount) {
+            int groupIndex = index / GROUP_ENTRY_COUNT;
+            int groupEndIndex = Math.min((groupIndex + 1) * GROUP_ENTRY_COUNT, entryCount);
+            if (words[GROUP_FIELD_COUNT * groupIndex] >= end) {
+                return -1;
+            }
+            if (words[GROUP_FIELD_COUNT * groupIndex + 1] > start) {
+                for (; index < groupEndIndex; index++) {
+                    if (getField(index, 0) >= end) {
+                        return -1;
+                    } else if (getField(index, 1) > start) {
+                        return index;
+                    }
+                }
+            }
+            index = groupEndIndex;
         }
-        return index;
+        return -1;
     }
 
-    /** Returns whether there is such an entry, and it starts before {@code position}. */
-    boolean startsBefore(int index, long position) {
-        return index < getEntryCount() && getField(index, 0) < position;
-    }
-
-    long getEnd(int index) {
-        return getField(index, 1);
+    int getRowOffset(int index) {
+        return (int) getReference(index);
     }
 
     long getReference(int index) {
@@ -50,44 +59,57 @@ record IntervalNode(int level, long[] words, byte[] rows) {
     }
 
     long getMinStart() {
-        return getField(0, 0);
+        return words[0];
     }
 
     long getMaxEnd() {
-        return words[getEntryCount() - 1];
+        long maxEnd = Long.MIN_VALUE;
+        for (int index = 0; index < entryCount; index++) {
+            maxEnd = Math.max(maxEnd, getField(index, 1));
+        }
+        return maxEnd;
     }
 
     byte[] copyFirstRow() {
-        return level == 0 && getEntryCount() > 1
-                ? Arrays.copyOf(rows, (int) getReference(1) + Bytes.PADDING_BYTES)
+        return level == 0 && entryCount > 1
+                ? Arrays.copyOf(rows, getRowOffset(1) + Bytes.PADDING_BYTES)
                 : rows;
     }
 
     private long getField(int index, int fieldIndex) {
-        return words[getEntryCount() + FIELD_COUNT * index + fieldIndex];
+        return words[words.length - FIELD_COUNT * (entryCount - index) + fieldIndex];
     }
 
     /** The entries of the node that one level is filling. */
     private static final class Entries {
-        private final long[] fields = new long[FIELD_COUNT * MAX_ENTRY_COUNT];
+        // It grows, because most keys can have few intervals.
+        private long[] fields = new long[FIELD_COUNT];
         private int count;
 
         void addEntry(long start, long end, long reference) {
+            if (fields.length == FIELD_COUNT * count) {
+                fields = Arrays.copyOf(fields, 2 * fields.length);
+            }
             fields[FIELD_COUNT * count] = start;
             fields[FIELD_COUNT * count + 1] = end;
             fields[FIELD_COUNT * count++ + 2] = reference;
         }
 
         IntervalNode takeNode(int level, byte[] rows) {
-            long[] words = new long[(FIELD_COUNT + 1) * count];
-            long maxEnd = Long.MIN_VALUE;
+            int groupWordCount = GROUP_FIELD_COUNT * Math.ceilDiv(count, GROUP_ENTRY_COUNT);
+            long[] words = new long[groupWordCount + FIELD_COUNT * count];
             for (int index = 0; index < count; index++) {
-                maxEnd = Math.max(maxEnd, fields[FIELD_COUNT * index + 1]);
-                words[index] = maxEnd;
+                int offset = GROUP_FIELD_COUNT * (index / GROUP_ENTRY_COUNT);
+                if (index % GROUP_ENTRY_COUNT == 0) {
+                    words[offset] = fields[FIELD_COUNT * index];
+                    words[offset + 1] = Long.MIN_VALUE;
+                }
+                words[offset + 1] = Math.max(words[offset + 1], fields[FIELD_COUNT * index + 1]);
             }
-            System.arraycopy(fields, 0, words, count, FIELD_COUNT * count);
+            System.arraycopy(fields, 0, words, groupWordCount, FIELD_COUNT * count);
+            IntervalNode node = new IntervalNode(level, count, words, rows);
             count = 0;
-            return new IntervalNode(level, words, rows);
+            return node;
         }
     }
 

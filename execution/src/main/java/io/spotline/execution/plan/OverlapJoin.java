@@ -155,10 +155,7 @@ record OverlapJoin<T, U, R>(
             long start,
             long end,
             LongConsumer visitLeaf) {
-        for (int index = node.findFirstEntry(start); node.startsBefore(index, end); index++) {
-            if (node.getEnd(index) <= start) {
-                continue;
-            }
+        for (int index = 0; (index = node.findOverlap(index, start, end)) >= 0; index++) {
             if (node.level() == 1) {
                 visitLeaf.accept(node.getReference(index));
             } else {
@@ -169,16 +166,11 @@ record OverlapJoin<T, U, R>(
     }
 
     private void emitMatches(T row, long start, long end, IntervalNode leaf, Emitter<R> output) {
-        for (int index = leaf.findFirstEntry(start); leaf.startsBefore(index, end); index++) {
-            if (leaf.getEnd(index) > start) {
-                output.emit(
-                        function.apply(
-                                row,
-                                EmbeddedRecords.decodeRecord(
-                                        rightSide.type,
-                                        leaf.rows(),
-                                        (int) leaf.getReference(index))));
-            }
+        for (int index = 0; (index = leaf.findOverlap(index, start, end)) >= 0; index++) {
+            U match =
+                    EmbeddedRecords.decodeRecord(
+                            rightSide.type, leaf.rows(), leaf.getRowOffset(index));
+            output.emit(function.apply(row, match));
         }
     }
 }

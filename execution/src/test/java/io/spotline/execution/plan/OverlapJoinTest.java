@@ -56,6 +56,39 @@ class OverlapJoinTest {
                 .isEqualTo(expected.stream().sorted().toList());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsThePairsInATreeOfThreeLevels(boolean isBroadcast) throws Exception {
+        TestJobs.Result result =
+                TestJobs.runAtBothBudgets(
+                        pipeline -> {
+                            KeyedDataset<Long, Long> right =
+                                    pipeline.range(70_000).keyByLong(_ -> 0);
+                            createDataset(pipeline, Long.class, List.of(0L, 255L, 65_535L), 1)
+                                    .keyByLong(_ -> 0)
+                                    .overlapJoin(
+                                            isBroadcast ? right.broadcast() : right,
+                                            start -> start,
+                                            start -> start + 2,
+                                            start -> start,
+                                            start -> start == 7 ? 70_000 : start + 1,
+                                            String.class,
+                                            (left, match) -> left + " " + match)
+                                    .writeText("pairs", pair -> pair);
+                        });
+
+        assertThat(result.getLines("pairs"))
+                .containsExactlyInAnyOrder(
+                        "0 0",
+                        "0 1",
+                        "255 7",
+                        "255 255",
+                        "255 256",
+                        "65535 7",
+                        "65535 65535",
+                        "65535 65536");
+    }
+
     @Test
     void fullJoinKeepsTheUnmatchedRecordsOfBothSides() throws Exception {
         TestJobs.Result result =
