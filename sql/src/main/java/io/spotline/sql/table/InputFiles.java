@@ -2,7 +2,9 @@ package io.spotline.sql.table;
 
 import io.spotline.format.source.SourceReader;
 import io.spotline.sql.plan.QueryException;
+import io.spotline.storage.directory.LocalInputs;
 import io.spotline.storage.input.Globs;
+import io.spotline.storage.input.PlainDirectories;
 import io.spotline.storage.object.IndexFiles;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
@@ -27,7 +29,13 @@ record InputFiles(ObjectStore store, String glob, List<ObjectInfo> objects) {
         try {
             String absoluteGlob = StorageUris.resolveGlob(glob, workingDirectory);
             List<ObjectInfo> objects =
-                    IndexFiles.removeIndexFiles(Globs.expandGlob(store, absoluteGlob));
+                    IndexFiles.removeIndexFiles(
+                            Globs.expandGlob(
+                                    store,
+                                    absoluteGlob,
+                                    new LocalInputs(store, /* addsDigests= */ false),
+                                    new PlainDirectories(),
+                                    _ -> {}));
             if (objects.isEmpty()) {
                 throw new QueryException("no file matches " + glob);
             }

@@ -47,14 +47,21 @@ public final class LocalInputs {
 
     private final ObjectStore store;
     private final Map<Path, Map<Path, String>> digestsByOutputDirectory = new HashMap<>();
+    private final boolean addsDigests;
     private long remainingBytes = MAX_HASHED_BYTES;
 
     public LocalInputs(ObjectStore store) {
+        this(store, /* addsDigests= */ true);
+    }
+
+    /** Without digests, pinning reads no content, and suits files that are only inspected. */
+    public LocalInputs(ObjectStore store, boolean addsDigests) {
         this.store = store;
+        this.addsDigests = addsDigests;
     }
 
     public ObjectInfo pinFile(Path file) throws IOException {
-        if (file.toFile().length() > remainingBytes) {
+        if (addsDigests && file.toFile().length() > remainingBytes) {
             cleanPages(file);
         }
         ObjectInfo version =
@@ -63,6 +70,9 @@ public final class LocalInputs {
                                 () ->
                                         new ObjectNotFoundException(
                                                 StorageUris.formatFileUri(file), null));
+        if (!addsDigests) {
+            return version;
+        }
         String digest;
         if (version.length() <= remainingBytes) {
             remainingBytes -= version.length();
