@@ -55,7 +55,7 @@ class FileTablesTest {
     void keepsAmbiguousNumbersAsText() throws Exception {
         Files.writeString(directory.resolve("a.csv"), "depth;ratio;id\n1.200;0,5;2310009E13\n");
 
-        assertThat(checker.queryLines("SELECT * FROM read_csv('ROOT/a.csv')"))
+        assertThat(checker.queryLines("SELECT * FROM read_csv('ROOT/a.csv', header => true)"))
                 .containsExactly("[\"1.200\",\"0,5\",\"2310009E13\"]");
     }
 
@@ -65,6 +65,9 @@ class FileTablesTest {
             textBlock =
                     """
         chr1;1;30~chr1;2;31~ | header | 1 | 2
+        alice;liver~bob;lung~ | header | 1 | 2
+        alice;liver~ | header | 0 | 1
+        chr1;NA;30~chr1;2;31~ | header | 1 | 2
         gene;2023;2024~a;5;6~ | header | 1 | 2
         a;b~1;2~;~3;4~ | skip_empty_rows | 2 | 3
         """)
@@ -97,7 +100,7 @@ class FileTablesTest {
 
         assertThat(
                         checker.queryLines(
-                                "SELECT * FROM read_csv('ROOT/out/a', skip_empty_rows => false)"))
+                                "SELECT * FROM read_csv('ROOT/out/a', header => true, skip_empty_rows => false)"))
                 .isEqualTo(checker.queryLines(query));
     }
 

@@ -89,9 +89,9 @@ final class CsvTables {
                         new Table.Format.Csv(
                                 separator, hasHeader, nullMarker.orElse(""), skipsEmptyRows));
         samples.forEach(tables::addSample);
-        if (!arguments.options().containsKey("header") && tables.mayLackHeader()) {
+        if (!arguments.options().containsKey("header") && !tables.hasEvidentHeader()) {
             throw new QueryException(
-                    "the first line looks like data: %.100s; add header => false, or header => true if it has the names"
+                    "the first line could be data: %.100s; add header => true if it has the column names, and otherwise header => false"
                             .formatted(firstLine));
         } else if (tables.hasEmptyRow
                 && hasHeader
@@ -110,23 +110,24 @@ final class CsvTables {
         return () -> tables.planScan(files.glob(), rowCount);
     }
 
-    /**
-     * Returns whether a name has its column's type, and none differs from a type other than text.
-     */
-    private boolean mayLackHeader() {
-        boolean hasTypedName = false;
+    /** Returns whether there are named columns other than text, and none could hold its name. */
+    private boolean hasEvidentHeader() {
+        boolean hasTypedColumn = false;
         for (Map.Entry<String, Scalar> column : typesByName.entrySet()) {
             String name = column.getKey().strip();
-            if (name.isEmpty() || column.getValue() == Scalar.VARCHAR) {
+            Scalar type = column.getValue();
+            if (name.isEmpty()
+                    || name.equals(format.nullMarker())
+                    || type == Scalar.VARCHAR
+                    || type == Scalar.UNKNOWN) {
                 continue;
             }
-            if (TextTypes.widenType(column.getValue(), name) != Scalar.VARCHAR) {
-                hasTypedName = true;
-            } else if (column.getValue() != Scalar.UNKNOWN) {
+            if (TextTypes.widenType(type, name) != Scalar.VARCHAR) {
                 return false;
             }
+            hasTypedColumn = true;
         }
-        return hasTypedName;
+        return hasTypedColumn;
     }
 
     /**
