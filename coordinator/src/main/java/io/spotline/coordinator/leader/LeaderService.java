@@ -11,11 +11,7 @@ import io.spotline.coordinator.planning.PlanningRequest;
 import io.spotline.coordinator.planning.PlanningService;
 import io.spotline.coordinator.publication.OutputFinder;
 import io.spotline.coordinator.publication.OutputService;
-import io.spotline.coordinator.submission.AccessProbes;
 import io.spotline.coordinator.submission.ErrorCode;
-import io.spotline.coordinator.submission.PackedBranches;
-import io.spotline.coordinator.submission.RequestRefusedException;
-import io.spotline.coordinator.submission.ResumptionPlanner;
 import io.spotline.coordinator.tenure.LeaderContext;
 import io.spotline.coordinator.tenure.RecordAppender;
 import io.spotline.protocol.Identifiers;
@@ -23,26 +19,21 @@ import io.spotline.protocol.JobStates;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.CacheList;
-import io.spotline.protocol.message.CacheOwner;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.ExportReport;
 import io.spotline.protocol.message.ExportRequest;
 import io.spotline.protocol.message.FleetOrders;
 import io.spotline.protocol.message.FleetReport;
-import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobList;
 import io.spotline.protocol.message.JobLog;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.OutputFileList;
 import io.spotline.protocol.message.PriceChanged;
 import io.spotline.protocol.message.QueryExplanation;
 import io.spotline.protocol.message.QueryResult;
-import io.spotline.protocol.message.RecordOutcome;
 import io.spotline.protocol.message.RetainedJobList;
 import io.spotline.protocol.message.RevocationStatistics;
-import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.message.TaskLogPage;
 import io.spotline.protocol.message.TokenList;
@@ -50,20 +41,16 @@ import io.spotline.protocol.message.TokenReport;
 import io.spotline.protocol.message.TokenRequest;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerEvent;
-import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
 
 /**
  * The operations of the REST API. Every result is confirmed by a Raft commit, so a deposed leader
  * throws {@link io.spotline.coordinator.replication.NotLeaderException} instead of answering.
  */
 public final class LeaderService {
-    private static final Duration DECISION_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration WORKER_POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -76,11 +63,8 @@ public final class LeaderService {
     private final PlanningService plannings;
     private final QueryResults results;
     private final TokenService tokens;
-
-    @FunctionalInterface
-    private interface SubmissionFactory {
-        JobSubmitted createSubmission() throws IOException, InterruptedException;
-    }
+    private final StateBarriers barriers;
+    private final JobSubmitter submitter;
 
     LeaderService(Leader leader, LeaderContext context, PlanningService plannings) {
         this.plannings = plannings;
@@ -92,179 +76,26 @@ public final class LeaderService {
         appender = leader.getAppender();
         reporter = leader.getReporter();
         outputs = new OutputService(leader, context);
+        barriers = new StateBarriers(leader, context);
+        submitter = new JobSubmitter(leader, context, plannings, barriers);
     }
 
     /** Returns the generation in which to store a jar for the next submission. */
     public long getJarGeneration() throws IOException, InterruptedException {
-        awaitRestoredState();
+        barriers.awaitRestoredState();
         return state.getJarGeneration();
     }
 
     /** Returns once the submission is in the decision log. */
     public JobReport submitJob(SubmitRequest request, Caller caller)
             throws IOException, InterruptedException {
-        long jobId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-        String key = request.getIdempotencyKey();
-        if (request.hasGraph() && !request.hasSql()) {
-            JobSubmitted submission =
-                    context.planner()
-                            .createSubmission(PackedBranches.unpackBranches(request), jobId);
-            return submitOnce(
-                    caller,
-                    key,
-                    jobId,
-                    () -> submission,
-                    existing -> hasSameDefinition(existing, submission));
-        }
-        PlanningRequest planning = new PlanningRequest(request);
-        return submitOnce(
-                caller,
-                key,
-                jobId,
-                () -> plannings.planSubmission(planning, jobId),
-                existing -> existing.getRequestDigest().equals(planning.getDigest()));
-    }
-
-    /** Returns the job that has {@code key}, or else commits a new one with {@code newJobId}. */
-    private JobReport submitOnce(
-            Caller caller,
-            String key,
-            long newJobId,
-            SubmissionFactory factory,
-            Predicate<JobSubmitted> isSameSubmission)
-            throws IOException, InterruptedException {
-        long jobId = newJobId;
-        awaitRestoredState();
-        context.planner().getJars().beginRequest();
-        try {
-            if (state.findJobByIdempotencyKey(key).isEmpty()) {
-                commitSubmission(
-                        factory.createSubmission().toBuilder().setOwner(caller.name()).build());
-            }
-        } catch (RequestRefusedException e) {
-            // A concurrent request with the same key may have reserved or published the output.
-            appender.confirmLeadership();
-            if (state.findJobByIdempotencyKey(key).isEmpty()) {
-                throw e;
-            }
-        } finally {
-            context.planner().getJars().endRequest();
-        }
-        Optional<JobMetadata> keyOwner = state.findJobByIdempotencyKey(key);
-        if (keyOwner.isPresent() && keyOwner.get().getJobId() != jobId) {
-            appender.confirmLeadership();
-            awaitDecision();
-            jobId = keyOwner.get().getJobId();
-            if (!caller.canActFor(keyOwner.get().getOwner())
-                    || !isSameSubmission.test(keyOwner.get().getSubmission().getJobSubmitted())) {
-                throw ErrorCode.IDEMPOTENCY_CONFLICT.createException(
-                        "idempotency_key=%s belongs to job %s, which has another owner, name, jar, class, query, arguments or output"
-                                .formatted(key, Identifiers.formatId(jobId)));
-            }
-        } else {
-            awaitDecision();
-        }
-        leader.getPublisher().awaitMarker(jobId);
-        return reporter.findLoggedReport(jobId).orElseThrow();
-    }
-
-    private void commitSubmission(JobSubmitted submission)
-            throws IOException, InterruptedException {
-        JobDefinition definition = submission.getDefinition();
-        checkOutput(definition.getOutputUri());
-        JobSubmitted pinned =
-                ResumptionPlanner.addResumption(
-                        context.planner().pinInputs(submission, state.getJarGeneration()),
-                        state,
-                        context.store());
-        AccessProbes.checkAccess(context.store(), pinned);
-        JobSubmitted planned = leader.getCaches().addLookup(pinned);
-        // Another job can have published and ended while the inputs were listed.
-        checkOutput(definition.getOutputUri());
-        claimCache(planned);
-        int groupEpoch = leader.getMember().getGroup().getGroupEpoch();
-        RecordOutcome outcome =
-                appender.commitRecord(
-                        leader.getClock()
-                                .createRecord(definition.getJobId())
-                                .setJobSubmitted(
-                                        planned.toBuilder()
-                                                .setGroupEpoch(groupEpoch)
-                                                .setHasOutputMarker(
-                                                        !StorageUris.isS3Uri(
-                                                                definition.getOutputUri()))));
-        if (outcome == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
-            return;
-        }
-        if (outcome == RecordOutcome.RECORD_OUTCOME_CACHE_DELETED) {
-            commitSubmission(submission);
-            return;
-        }
-        if (outcome == RecordOutcome.RECORD_OUTCOME_DATA_RELEASED) {
-            throw ResumptionPlanner.createRefusal(
-                    submission.getOptions().getResumedJobId(),
-                    "its data has just expired or been deleted");
-        }
-        if (outcome == RecordOutcome.RECORD_OUTCOME_JAR_EXPIRED) {
-            throw ErrorCode.BAD_JAR.createException(
-                    "jar " + definition.getJarSha256() + " has expired; upload it again");
-        }
-        throw createReservationRefusal(definition.getOutputUri());
-    }
-
-    /** Precedes the submission, so that no cache has entries without an owner. */
-    private void claimCache(JobSubmitted submission) throws IOException, InterruptedException {
-        String cacheName = submission.getOptions().getCacheName();
-        if (!cacheName.isEmpty() && state.findCacheOwner(cacheName).isEmpty()) {
-            appender.commitProposal(
-                    StateRecord.newBuilder()
-                            .setRecord(leader.getClock().createRecord(0))
-                            .setCacheOwner(
-                                    CacheOwner.newBuilder()
-                                            .setCacheName(cacheName)
-                                            .setGeneration(
-                                                    submission.getCacheLookup().getGeneration())
-                                            .setOwner(submission.getOwner()))
-                            .build());
-        }
-    }
-
-    /** Reads the reservation first, because a job publishes before it releases its output. */
-    private void checkOutput(String outputUri) throws IOException, InterruptedException {
-        if (state.findOutputOwner(outputUri).isPresent()) {
-            throw createReservationRefusal(outputUri);
-        }
-        context.planner().checkOutputIsAbsent(outputUri);
-    }
-
-    private RequestRefusedException createReservationRefusal(String outputUri)
-            throws IOException, InterruptedException {
-        String owner =
-                state.findOutputOwner(outputUri)
-                        .map(ownerId -> "job " + Identifiers.formatId(ownerId))
-                        .orElse("another job");
-        // The reservation must not vanish in a recovery.
-        awaitDecision();
-        return ErrorCode.OUTPUT_RESERVED.createException(
-                "output %s equals, contains or is inside the output that %s has reserved"
-                        .formatted(outputUri, owner));
-    }
-
-    private static boolean hasSameDefinition(JobSubmitted existing, JobSubmitted repeated) {
-        JobDefinition expected = existing.getDefinition();
-        return repeated.getDefinition().toBuilder()
-                .setJobId(expected.getJobId())
-                .setJarUri(expected.getJarUri())
-                .setCheckpointUri(expected.getCheckpointUri())
-                .setRetainsNothing(expected.getRetainsNothing())
-                .build()
-                .equals(expected);
+        return submitter.submitJob(request, caller);
     }
 
     /** Returns {@code jobId}, unless {@code caller} is neither the job's owner nor an admin. */
     public long checkOwner(long jobId, Caller caller) throws IOException, InterruptedException {
         if (caller.role() != Role.ADMIN) {
-            confirmJobState(jobId);
+            barriers.confirmJobState(jobId);
             caller.checkOwner(
                     reporter.getJob(jobId).getOwner(), "job " + Identifiers.formatId(jobId));
         }
@@ -273,24 +104,24 @@ public final class LeaderService {
 
     /** Refuses a token whose revocation any leader has acknowledged. Does not call the store. */
     public Caller identifyCaller(String token) throws IOException, InterruptedException {
-        confirmState();
+        barriers.confirmState();
         return TokenService.findCaller(state, token)
                 .orElseThrow(TokenService::createUnauthorizedException);
     }
 
     public TokenList listTokens() throws IOException, InterruptedException {
-        confirmState();
+        barriers.confirmState();
         TokenList list = tokens.listTokens();
-        awaitDecision();
+        barriers.awaitDecision();
         return list;
     }
 
     /** Returns once the token is in the decision log. Repeating the request succeeds. */
     public TokenReport createToken(String name, TokenRequest request)
             throws IOException, InterruptedException {
-        confirmState();
+        barriers.confirmState();
         Optional<TokenReport> report = tokens.createToken(name, request);
-        awaitDecision();
+        barriers.awaitDecision();
         return report.orElseThrow(
                 () ->
                         ErrorCode.TOKEN_EXISTS.createException(
@@ -300,9 +131,9 @@ public final class LeaderService {
 
     /** Returns once the revocation is in the decision log. */
     public void revokeToken(String name) throws IOException, InterruptedException {
-        confirmState();
+        barriers.confirmState();
         tokens.revokeToken(name);
-        awaitDecision();
+        barriers.awaitDecision();
     }
 
     public QueryExplanation explainQuery(SubmitRequest request)
@@ -331,7 +162,7 @@ public final class LeaderService {
      * first waits for the workers, because the final report includes their compute time.
      */
     public JobReport cancelJob(long jobId) throws IOException, InterruptedException {
-        confirmJobState(jobId);
+        barriers.confirmJobState(jobId);
         while (state.isJobUnfinished(jobId)
                 && leader.queryScheduler((scheduler, _) -> scheduler.isAwaitingWorkers(), false)) {
             leader.awaitJobEnd(jobId, WORKER_POLL_INTERVAL);
@@ -348,7 +179,7 @@ public final class LeaderService {
                                     finder.findStallReason(jobId).map(": "::concat).orElse("")));
         }
         JobReport result = reporter.createReport(jobId);
-        awaitDecision();
+        barriers.awaitDecision();
         if (!result.getState().equals(JobStates.CANCELLED)) {
             String reason =
                     JobStates.isTerminal(result.getState())
@@ -374,7 +205,7 @@ public final class LeaderService {
             throws IOException, InterruptedException {
         if (waitTime.isPositive()) {
             // The state of an outdated disk can lack the job.
-            awaitRestoredState();
+            barriers.awaitRestoredState();
             leader.awaitJobEnd(jobId, waitTime);
         }
     }
@@ -382,48 +213,48 @@ public final class LeaderService {
     public JobReport getJob(long jobId) throws IOException, InterruptedException {
         // A final report never changes.
         if (state.findJob(jobId).filter(JobMetadata::isEnded).isEmpty()) {
-            confirmJobState(jobId);
+            barriers.confirmJobState(jobId);
         } else {
-            awaitRestoredState();
+            barriers.awaitRestoredState();
         }
         return reporter.findLoggedReport(jobId)
                 .orElseThrow(() -> JobReporter.createNotFoundException(jobId));
     }
 
     public JobList listJobs() throws IOException, InterruptedException {
-        confirmState();
+        barriers.confirmState();
         JobList list = JobList.newBuilder().addAllJobs(reporter.listLoggedSummaries()).build();
         // An unfinished job states an outage as its stall reason.
         if (list.getJobsList().stream().allMatch(job -> JobStates.isTerminal(job.getState()))) {
-            confirmNoFence();
+            barriers.confirmNoFence();
         }
         return list;
     }
 
     /** Lists only what is in the decision log. */
     public RetainedJobList listRetainedJobs() throws IOException, InterruptedException {
-        confirmState();
+        barriers.confirmState();
         RetainedJobList list = RetentionService.listJobs(state);
-        awaitDecision();
+        barriers.awaitDecision();
         return list;
     }
 
     /** Returns once no job can resume {@code jobId} any more. Deleting twice succeeds. */
     public void deleteRetainedData(long jobId) throws IOException, InterruptedException {
-        confirmJobState(jobId);
+        barriers.confirmJobState(jobId);
         if (!reporter.getJob(jobId).isEnded()) {
             throw ErrorCode.INVALID_REQUEST.createException(
                     "job " + Identifiers.formatId(jobId) + " has not ended; cancel it first");
         }
         RetentionService.releaseData(leader, jobId, "the retained data is deleted on request");
-        awaitDecision();
+        barriers.awaitDecision();
     }
 
     /** Shows no deletion that is not in the decision log. */
     public CacheList listCaches() throws IOException, InterruptedException {
-        confirmState();
+        barriers.confirmState();
         CacheList list = leader.getCaches().listCaches();
-        awaitDecision();
+        barriers.awaitDecision();
         return list;
     }
 
@@ -432,27 +263,27 @@ public final class LeaderService {
      * succeeds.
      */
     public void deleteCache(String name, Caller caller) throws IOException, InterruptedException {
-        confirmState();
+        barriers.confirmState();
         caller.checkOwner(state.findCacheOwner(name).orElse(caller.name()), "the cache " + name);
         Optional<Long> userId = leader.getCaches().commitDeletion(name);
-        awaitDecision();
+        barriers.awaitDecision();
         if (userId.isPresent()) {
             throw ErrorCode.INVALID_REQUEST.createException(
                     "the unfinished job %s uses the cache %s"
                             .formatted(Identifiers.formatId(userId.get()), name));
         }
-        confirmNoFence();
+        barriers.confirmNoFence();
         leader.getCaches().deleteEarlierGenerations(name);
     }
 
     public AttemptPage listAttempts(long jobId, double sinceEpochSeconds)
             throws IOException, InterruptedException {
-        confirmJobState(jobId);
+        barriers.confirmJobState(jobId);
         return reporter.listAttempts(jobId, Math.round(sinceEpochSeconds * 1e6));
     }
 
     public JobLog getJobLog(long jobId) throws IOException, InterruptedException {
-        confirmJobState(jobId);
+        barriers.confirmJobState(jobId);
         return reporter.createLog(jobId);
     }
 
@@ -467,7 +298,7 @@ public final class LeaderService {
     }
 
     public TaskLogPage readTaskLogs(TaskLogQuery query) throws IOException, InterruptedException {
-        confirmJobState(query.jobId());
+        barriers.confirmJobState(query.jobId());
         JobMetadata job = reporter.getJob(query.jobId());
         if (query.pageToken().isEmpty()) {
             query.checkIndexes(reporter.createReport(job));
@@ -497,7 +328,7 @@ public final class LeaderService {
 
     /** Returns the pool's new record, which keeps the fields that {@code price} lacks. */
     public PriceChanged setPrice(PriceChanged price) throws IOException, InterruptedException {
-        awaitRestoredState();
+        barriers.awaitRestoredState();
         PriceChanged merged =
                 state.getClusterRecords().stream()
                         .filter(MetadataRecord::hasPriceChanged)
@@ -507,7 +338,7 @@ public final class LeaderService {
                         .map(previous -> previous.toBuilder().mergeFrom(price).build())
                         .orElse(price);
         appender.commitRecord(leader.getClock().createRecord(0).setPriceChanged(merged));
-        awaitDecision();
+        barriers.awaitDecision();
         return merged;
     }
 
@@ -517,7 +348,7 @@ public final class LeaderService {
             throw ErrorCode.INVALID_REQUEST.createException(
                     "a driver needs coordinators that were started with --autoscale");
         }
-        awaitRestoredState();
+        barriers.awaitRestoredState();
         FleetOrders orders =
                 leader.queryScheduler(
                         (scheduler, nowMicros) -> scheduler.exchangeFleetReport(report, nowMicros),
@@ -528,7 +359,7 @@ public final class LeaderService {
     }
 
     public RevocationStatistics getStatistics() throws IOException, InterruptedException {
-        confirmState();
+        barriers.confirmState();
         return state.getClusterRecords().stream()
                 .filter(MetadataRecord::hasStatistics)
                 .map(MetadataRecord::getStatistics)
@@ -539,59 +370,14 @@ public final class LeaderService {
 
     public void setStatistics(RevocationStatistics statistics)
             throws IOException, InterruptedException {
-        awaitRestoredState();
+        barriers.awaitRestoredState();
         appender.commitRecord(
                 leader.getClock().createRecord(0).setStatistics(removeSchedulerFields(statistics)));
-        awaitDecision();
+        barriers.awaitDecision();
     }
 
     /** A scheduler ignores records with its own id. */
     private static RevocationStatistics removeSchedulerFields(RevocationStatistics statistics) {
         return statistics.toBuilder().clearSchedulerId().build();
-    }
-
-    private void confirmState() throws IOException, InterruptedException {
-        awaitRestoredState();
-        appender.confirmLeadership();
-    }
-
-    private void confirmJobState(long jobId) throws IOException, InterruptedException {
-        confirmState();
-        if (state.findJob(jobId).isEmpty()) {
-            confirmNoFence();
-        }
-    }
-
-    /** A fenced group keeps its Raft quorum, but lacks the jobs of its successor. */
-    private void confirmNoFence() throws IOException {
-        String problem = "it is unreachable";
-        if (leader.isStoreReachable()) {
-            try {
-                leader.getDecisions().probeLog();
-                return;
-            } catch (IOException e) {
-                problem = e.toString();
-            }
-        }
-        throw ErrorCode.STORE_UNREACHABLE.createException(
-                "the leader cannot confirm in the store %s that it knows all jobs: %s"
-                        .formatted(context.layout().storeUri(), problem));
-    }
-
-    /** Until the tenure has started, the decision log may hold records that the state lacks. */
-    private void awaitRestoredState() throws IOException, InterruptedException {
-        if (!leader.awaitSchedulerStart()) {
-            throw ErrorCode.STORE_UNREACHABLE.createException(
-                    "all jobs are stalled: the leader cannot read the decision log in "
-                            + context.layout().storeUri());
-        }
-    }
-
-    private void awaitDecision() throws IOException, InterruptedException {
-        if (!leader.awaitLogged(state.getPosition().getSequence(), DECISION_TIMEOUT)) {
-            throw ErrorCode.STORE_UNREACHABLE.createException(
-                    "the request is replicated but not yet in the decision log in %s; repeat it"
-                            .formatted(context.layout().storeUri()));
-        }
     }
 }

@@ -1,0 +1,216 @@
+package io.spotline.coordinator.leader;
+
+import io.spotline.coordinator.access.Caller;
+import io.spotline.coordinator.metadata.JobMetadata;
+import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.coordinator.planning.PlanningRequest;
+import io.spotline.coordinator.planning.PlanningService;
+import io.spotline.coordinator.submission.AccessProbes;
+import io.spotline.coordinator.submission.ErrorCode;
+import io.spotline.coordinator.submission.PackedBranches;
+import io.spotline.coordinator.submission.RequestRefusedException;
+import io.spotline.coordinator.submission.ResumptionPlanner;
+import io.spotline.coordinator.tenure.LeaderContext;
+import io.spotline.coordinator.tenure.RecordAppender;
+import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.CacheOwner;
+import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.RecordOutcome;
+import io.spotline.protocol.message.StateRecord;
+import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.storage.object.StorageUris;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+
+/** Commits submissions, each idempotency key at most once. */
+final class JobSubmitter {
+    @FunctionalInterface
+    private interface SubmissionFactory {
+        JobSubmitted createSubmission() throws IOException, InterruptedException;
+    }
+
+    private final Leader leader;
+    private final LeaderContext context;
+    private final PlanningService plannings;
+    private final StateBarriers barriers;
+    private final MetadataState state;
+    private final RecordAppender appender;
+
+    JobSubmitter(
+            Leader leader,
+            LeaderContext context,
+            PlanningService plannings,
+            StateBarriers barriers) {
+        this.leader = leader;
+        this.context = context;
+        this.plannings = plannings;
+        this.barriers = barriers;
+        state = leader.getState();
+        appender = leader.getAppender();
+    }
+
+    /** Returns once the submission is in the decision log. */
+    JobReport submitJob(SubmitRequest request, Caller caller)
+            throws IOException, InterruptedException {
+        long jobId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        String key = request.getIdempotencyKey();
+        if (request.hasGraph() && !request.hasSql()) {
+            JobSubmitted submission =
+                    context.planner()
+                            .createSubmission(PackedBranches.unpackBranches(request), jobId);
+            return submitOnce(
+                    caller,
+                    key,
+                    jobId,
+                    () -> submission,
+                    existing -> hasSameDefinition(existing, submission));
+        }
+        PlanningRequest planning = new PlanningRequest(request);
+        return submitOnce(
+                caller,
+                key,
+                jobId,
+                () -> plannings.planSubmission(planning, jobId),
+                existing -> existing.getRequestDigest().equals(planning.getDigest()));
+    }
+
+    /** Returns the job that has {@code key}, or else commits a new one with {@code newJobId}. */
+    private JobReport submitOnce(
+            Caller caller,
+            String key,
+            long newJobId,
+            SubmissionFactory factory,
+            Predicate<JobSubmitted> isSameSubmission)
+            throws IOException, InterruptedException {
+        long jobId = newJobId;
+        barriers.awaitRestoredState();
+        context.planner().getJars().beginRequest();
+        try {
+            if (state.findJobByIdempotencyKey(key).isEmpty()) {
+                commitSubmission(
+                        factory.createSubmission().toBuilder().setOwner(caller.name()).build());
+            }
+        } catch (RequestRefusedException e) {
+            // A concurrent request with the same key may have reserved or published the output.
+            appender.confirmLeadership();
+            if (state.findJobByIdempotencyKey(key).isEmpty()) {
+                throw e;
+            }
+        } finally {
+            context.planner().getJars().endRequest();
+        }
+        Optional<JobMetadata> keyOwner = state.findJobByIdempotencyKey(key);
+        if (keyOwner.isPresent() && keyOwner.get().getJobId() != jobId) {
+            appender.confirmLeadership();
+            barriers.awaitDecision();
+            jobId = keyOwner.get().getJobId();
+            if (!caller.canActFor(keyOwner.get().getOwner())
+                    || !isSameSubmission.test(keyOwner.get().getSubmission().getJobSubmitted())) {
+                throw ErrorCode.IDEMPOTENCY_CONFLICT.createException(
+                        "idempotency_key=%s belongs to job %s, which has another owner, name, jar, class, query, arguments or output"
+                                .formatted(key, Identifiers.formatId(jobId)));
+            }
+        } else {
+            barriers.awaitDecision();
+        }
+        leader.getPublisher().awaitMarker(jobId);
+        return leader.getReporter().findLoggedReport(jobId).orElseThrow();
+    }
+
+    private void commitSubmission(JobSubmitted submission)
+            throws IOException, InterruptedException {
+        JobDefinition definition = submission.getDefinition();
+        checkOutput(definition.getOutputUri());
+        JobSubmitted pinned =
+                ResumptionPlanner.addResumption(
+                        context.planner().pinInputs(submission, state.getJarGeneration()),
+                        state,
+                        context.store());
+        AccessProbes.checkAccess(context.store(), pinned);
+        JobSubmitted planned = leader.getCaches().addLookup(pinned);
+        // Another job can have published and ended while the inputs were listed.
+        checkOutput(definition.getOutputUri());
+        claimCache(planned);
+        int groupEpoch = leader.getMember().getGroup().getGroupEpoch();
+        RecordOutcome outcome =
+                appender.commitRecord(
+                        leader.getClock()
+                                .createRecord(definition.getJobId())
+                                .setJobSubmitted(
+                                        planned.toBuilder()
+                                                .setGroupEpoch(groupEpoch)
+                                                .setHasOutputMarker(
+                                                        !StorageUris.isS3Uri(
+                                                                definition.getOutputUri()))));
+        if (outcome == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
+            return;
+        }
+        if (outcome == RecordOutcome.RECORD_OUTCOME_CACHE_DELETED) {
+            commitSubmission(submission);
+            return;
+        }
+        if (outcome == RecordOutcome.RECORD_OUTCOME_DATA_RELEASED) {
+            throw ResumptionPlanner.createRefusal(
+                    submission.getOptions().getResumedJobId(),
+                    "its data has just expired or been deleted");
+        }
+        if (outcome == RecordOutcome.RECORD_OUTCOME_JAR_EXPIRED) {
+            throw ErrorCode.BAD_JAR.createException(
+                    "jar " + definition.getJarSha256() + " has expired; upload it again");
+        }
+        throw createReservationRefusal(definition.getOutputUri());
+    }
+
+    /** Precedes the submission, so that no cache has entries without an owner. */
+    private void claimCache(JobSubmitted submission) throws IOException, InterruptedException {
+        String cacheName = submission.getOptions().getCacheName();
+        if (!cacheName.isEmpty() && state.findCacheOwner(cacheName).isEmpty()) {
+            appender.commitProposal(
+                    StateRecord.newBuilder()
+                            .setRecord(leader.getClock().createRecord(0))
+                            .setCacheOwner(
+                                    CacheOwner.newBuilder()
+                                            .setCacheName(cacheName)
+                                            .setGeneration(
+                                                    submission.getCacheLookup().getGeneration())
+                                            .setOwner(submission.getOwner()))
+                            .build());
+        }
+    }
+
+    /** Reads the reservation first, because a job publishes before it releases its output. */
+    private void checkOutput(String outputUri) throws IOException, InterruptedException {
+        if (state.findOutputOwner(outputUri).isPresent()) {
+            throw createReservationRefusal(outputUri);
+        }
+        context.planner().checkOutputIsAbsent(outputUri);
+    }
+
+    private RequestRefusedException createReservationRefusal(String outputUri)
+            throws IOException, InterruptedException {
+        String owner =
+                state.findOutputOwner(outputUri)
+                        .map(ownerId -> "job " + Identifiers.formatId(ownerId))
+                        .orElse("another job");
+        // The reservation must not vanish in a recovery.
+        barriers.awaitDecision();
+        return ErrorCode.OUTPUT_RESERVED.createException(
+                "output %s equals, contains or is inside the output that %s has reserved"
+                        .formatted(outputUri, owner));
+    }
+
+    private static boolean hasSameDefinition(JobSubmitted existing, JobSubmitted repeated) {
+        JobDefinition expected = existing.getDefinition();
+        return repeated.getDefinition().toBuilder()
+                .setJobId(expected.getJobId())
+                .setJarUri(expected.getJarUri())
+                .setCheckpointUri(expected.getCheckpointUri())
+                .setRetainsNothing(expected.getRetainsNothing())
+                .build()
+                .equals(expected);
+    }
+}
