@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class HashJoin<K, T, U> implements Runnable {
     static final int MAX_TABLE_BYTES = 4 << 20;
 
+    private static final int PROBE_BATCH_COUNT = 128;
     private static final int SCALE_BITS = 30;
     private static final int CANCELLATION_POLL_MASK = 4095;
 
@@ -40,6 +41,7 @@ final class HashJoin<K, T, U> implements Runnable {
     private final KeyedStep mergeJoin;
     private final EntryTable<U> table;
     private final EntryList probes;
+    private final int[] firstMatches = new int[PROBE_BATCH_COUNT];
     private int furtherMatchCount;
 
     <R> HashJoin(
@@ -109,9 +111,7 @@ final class HashJoin<K, T, U> implements Runnable {
                 int length = segment.getRawLength();
                 probes.clearEntries();
                 probes.addBlock(segment);
-                for (int index = 0;
-                        index < probes.getEntryCount();
-                        index += EntryTable.MAX_PROBE_COUNT) {
+                for (int index = 0; index < probes.getEntryCount(); index += PROBE_BATCH_COUNT) {
                     probeBatch(index, scaledPosition, scale);
                 }
                 scaledPosition += scale * length;
@@ -120,15 +120,10 @@ final class HashJoin<K, T, U> implements Runnable {
     }
 
     private void probeBatch(int startIndex, long scaledPosition, long scale) {
-        int count = Math.min(EntryTable.MAX_PROBE_COUNT, probes.getEntryCount() - startIndex);
-        int candidateCount = table.findFirstEntries(probes, startIndex, count);
-        // Visiting only the candidates saves a mispredicted branch per probe.
-        boolean visitsAll = !join.ignoresUnmatched();
-        int visitCount = visitsAll ? count : candidateCount;
-        for (int visitIndex = 0; visitIndex < visitCount; visitIndex++) {
-            int probe = visitsAll ? visitIndex : table.getCandidate(visitIndex);
-            int index = startIndex + probe;
-            int match = table.getFirstEntry(probe);
+        int endIndex = Math.min(startIndex + PROBE_BATCH_COUNT, probes.getEntryCount());
+        table.findFirstEntries(probes, startIndex, endIndex, firstMatches);
+        for (int index = startIndex; index < endIndex; index++) {
+            int match = firstMatches[index - startIndex];
             boolean hasResults =
                     match == EntryTable.NO_ENTRY
                             ? !join.ignoresUnmatched()

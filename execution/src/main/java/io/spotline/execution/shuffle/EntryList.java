@@ -80,16 +80,6 @@ public final class EntryList {
         buffers.data[offset + commonLength] = header;
     }
 
-    boolean hasEqualKey(int index, EntryList other, int otherIndex) {
-        int offset = getEntryOffset(index);
-        if (keyDistance != NO_DISTANCE) {
-            return layout.computePrefix(Bytes.getLong(buffers.data, offset + keyDistance))
-                    == other.buffers.prefixes[otherIndex];
-        }
-        return layout.hasEqualKeys(
-                buffers.data, offset, other.buffers.data, other.getEntryOffset(otherIndex));
-    }
-
     public void clearEntries() {
         dataLength = 0;
         entryCount = 0;

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * All keys are in two adjacent buckets. The large memory budget sorts each at once, and the tiny
- * one merges runs. A join's tables are large enough for different keys with equal tags.
+ * one merges runs.
  */
 class LargeBucketTest {
     private static final int KEY_COUNT = 20_000;
