@@ -49,6 +49,8 @@ on one worker with three cores, on the shared machine:
 So a stage is specialized once it is expected to read and write 16M × (1 + cores) records in one JVM. A full-size night exceeds that in its first minute. The suite and the
 pipeline at `large` mostly do not, on 8 × 3 or on 24 × 1, so **they gain little from it**. The estimate of 20 to 30 CPU-seconds in 273 was wrong for jobs of this length.
 
+The forecast was [later replaced](cache-misses.md) by the count so far.
+
 Two mistakes cost more than the change gains:
 
 - The first threshold was 16M records on any worker. On the quiet machine, `skewed-join` then took 2.1 to 2.4 s against 2.0 s in 0.4.0.
@@ -72,8 +74,6 @@ That build gained nothing, and three suite jobs were slower. The gains on the sh
 
 ## Open
 
-- The suite's goals are not shown: DuckDB's speed, and no job slower than in 0.4.0. `iterative` lost 6 to 12 ms per round outside its tasks, for an unknown reason.
-- Hash tables, sorting and the scatter are unchanged. No method has over 12% of a suite job's task time.
 - Generated codecs and copiers reach a record through method handles, which take about 1 µs per record in profiled code. A nestmate of the record could access its
   fields directly, but it must be in the job's class loader, which cannot see the engine's classes.
 - The reader of integer lines is not a template, so its rows are still allocated.
