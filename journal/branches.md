@@ -93,6 +93,20 @@ If one runs during the definition, the JDK counts as a library with unreadable s
 
 The price is a miss of all branches after an edit of the sheet if `define` configures logging, loads native code, or uses a part of the JDK outside the probe's list, such as JDBC.
 
+## Why retained jobs and caches keep two catalogs
+
+The design asked for one. They already share everything that decides a result: the identities (`StageIdentifier`), the description of inputs (`RetainedDataBuilder`), the dependency records and their check
+(`DependencyChecker`), the upload (`CheckpointTransfers`), the adoption of a stage (`StageReuser.adoptStage`) and the copy of output files (`PartCopier`). What differs is where the list is kept.
+
+| One catalog | Cost | Gain for users |
+| --- | --- | --- |
+| In the replicated state | The entries of 100,000 minimal branches take 15.9 MB, measured as their index, for each night that changes them and for 30 days. Every snapshot and every full entry of the decision log would repeat them. With only one running job of that size, those entries had 45 MB, and a pause of 1.0 s in a collection ended the leader's term (loaded machine). | None |
+| In the store | A retention is part of its job's end record, so no crash separates them, and the state machine refuses a resume after it has expired. In the store both become protocols of several steps, and their failure deletes a night. Retained jobs of 0.4.0 must still be listed and expire, so the present code could not be deleted. | None |
+| Every job with branches has a cache, and `--resume` names it | Each output file is copied once more in the store, the client defines every branch twice, and the leader sends six more requests per branch, in every job that never fails. | `--resume` reuses branches without `--cache` |
+
+Only the last gives users anything, and `--cache` gives the same to those who want to pay for it; a refused `--resume` says so.
+The units differ too. A retained stage is found by its job, stays on the workers, and can be rebuilt from its lineage. An entry is found by its content, is complete in the store, and has no lineage.
+
 ## Measurements
 
 At 59aab5a5, on an idle machine with 32 vCPUs (AMD EPYC), once each. Two benchmarks ran at a time, on separate cores. The tools are Debian's bwa, samtools and bcftools.
@@ -122,9 +136,7 @@ Before these changes the submission took about 115 s, against a target of 60 s t
 
 ## Open
 
-- Retained jobs and caches have separate catalogs. They share identities, dependency records and the adoption of stages. A retention must end atomically with a job's record,
-  and 100,000 entries must stay out of snapshots, so one catalog would have to move the retained stages into the store.
-- The leader saves about 70 branches of 15 empty stages per second. Restores are limited to two per worker, whatever their size.
+- The leader saves 80 to 180 branches of 15 empty stages per second, on a loaded machine. A third of its CPU time is in the S3 client, for six requests per branch.
 - The checker's `failover` failed once, with seed 23008 and a mutant of the cache's key: a sink task that had ended while all coordinators were paused started again 90 ms after they resumed.
   The output was right. A speculative duplicate that precedes the queued report is the probable cause.
 - 100,000 paired samples with two lanes exceed the limit of 250,000 input files.

@@ -492,3 +492,18 @@ and shared their partitions and power losses.
 
 At `3726ab9`, each of 21 checks detected its broken build, and at `a7b47ca` the four others. At `090c5f8`, 10,000
 [simulated schedules](../docs/operations/simulator.md) passed with a fixed fleet and with autoscaling.
+
+## Branches in every check
+
+Three checks exempted jobs with branches. None does now, and `test_branch_checks.py` has a rejected history for each.
+
+| Check | Gap | Now |
+| --- | --- | --- |
+| `checkpoint_retention`, `no_rollback` | The plan lacks the branches' stages, so a release was trusted, and a branch's task counted for its template stage. | `branch_plans.py` derives the stages. An exclusion covers its branch. A branch whose entry the lookup found needs no shared checkpoint, because no record shows the later verdict. |
+| `failover` | Jobs with failing branches | No exemption was needed: a failing task logs no end. |
+| `cleanup` | Unfinished uploads under `caches/` | A run with one waits for the collector's interval of 5 minutes, so the timeout of a run is that much longer. |
+
+At 33a45895, at load averages of 80 to 150, seeds 23020 and 23039 (only coordinator kills) passed, and 23023 failed `accounting`. None left an upload in a cache.
+In 23023, `recover` lost the last second of a job's records, and the job was cancelled 0.9 s after its workers had registered again. It reported 0.04 s of compute time, where the task log shows at least 0.08 s.
+By reading, `Accountant.addDiscardedResults` counts the partitions that a worker lists one by one, but not those of completed stages, which arrive as inventories without times.
+A branch's stages complete within that second more often than others. No output is affected. It is not fixed, and the check is unchanged.
