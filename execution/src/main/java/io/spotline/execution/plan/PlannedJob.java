@@ -8,7 +8,6 @@ import io.spotline.execution.capture.CapturedValues;
 import io.spotline.execution.capture.Readers;
 import io.spotline.execution.external.Dependencies;
 import io.spotline.execution.external.ReadProbes;
-import io.spotline.execution.jvm.InliningLimits;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.TaskAbortException;
@@ -29,7 +28,6 @@ import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.TaskSpec;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -49,7 +47,6 @@ public final class PlannedJob implements LoadedJob {
     private final Runnable releaseClasses;
     private final BroadcastCache broadcastCache = new BroadcastCache();
     private final SpecializationPolicy specialization = new SpecializationPolicy();
-    private final InliningLimits inliningLimits = new InliningLimits();
     private final boolean digestsOperators;
     private final Set<String> unverifiedOperatorNames;
     private volatile boolean hasStartedTask;
@@ -338,7 +335,6 @@ public final class PlannedJob implements LoadedJob {
             TaskEnvironment environment,
             Consumer<TaskContext> action) {
         hasStartedTask = true;
-        long startNanos = System.nanoTime();
         TaskContext context =
                 new TaskContext(
                         TaskStages.bindInputs(stage.stage(), task),
@@ -360,7 +356,6 @@ public final class PlannedJob implements LoadedJob {
             replaceContextClassLoader(previousLoader);
         }
         specialization.recordTask(stage, context);
-        inliningLimits.addTaskTime(Duration.ofNanos(System.nanoTime() - startNanos));
         return context;
     }
 
@@ -387,7 +382,6 @@ public final class PlannedJob implements LoadedJob {
 
     @Override
     public void close() {
-        inliningLimits.close();
         broadcastCache.releaseAllTables();
         releaseClasses.run();
     }
