@@ -18,7 +18,11 @@ import java.util.function.Supplier;
  * counting writes, so it also covers what external commands write. Confined to the worker loop.
  */
 public final class DiskMonitor {
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final long MIN_INTERVAL_MILLIS = 100;
+    private static final long MAX_INTERVAL_MILLIS = 1000;
+
+    /** More than one writer achieves: 2 GB/s. */
+    private static final long MAX_WRITER_BYTES_PER_MILLI = 2_000_000;
 
     /** An attempt or a transfer. */
     public interface FileWriter {
@@ -57,8 +61,21 @@ public final class DiskMonitor {
     public void startChecks() {
         if (!isRunning) {
             isRunning = true;
-            loop.scheduleAction(CHECK_INTERVAL, this::measureWriters);
+            scheduleCheck(1);
         }
+    }
+
+    /** A check wakes two threads, so it is rare while the writers cannot fill the budget soon. */
+    private void scheduleCheck(int writerCount) {
+        long freeBytes =
+                partitions.getBudgetBytes()
+                        - partitions.getUsedBytes()
+                        - partitions.getRetainedBytes()
+                        - temporaryBytes;
+        long fillMillis = freeBytes / MAX_WRITER_BYTES_PER_MILLI / writerCount;
+        loop.scheduleAction(
+                Duration.ofMillis(Math.clamp(fillMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS)),
+                this::measureWriters);
     }
 
     /** Returns the size of the writers' files at the latest check. */
@@ -79,7 +96,7 @@ public final class DiskMonitor {
                 () -> probes.stream().mapToLong(LongSupplier::getAsLong).toArray(),
                 sizes -> {
                     enforceBudget(writers, sizes);
-                    loop.scheduleAction(CHECK_INTERVAL, this::measureWriters);
+                    scheduleCheck(writers.size());
                 });
     }
 
