@@ -1,9 +1,7 @@
 package io.spotline.worker.shuffle;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.Peer;
@@ -30,8 +28,6 @@ final class ConnectionPool {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionPool.class);
     private static final int TICKS_PER_TIMEOUT = 4;
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(10);
-    private static final AdaptiveRecvByteBufAllocator RECEIVE_BUFFER_SIZER =
-            new AdaptiveRecvByteBufAllocator(4 << 10, 64 << 10, 1 << 20);
 
     private final WorkerLoop loop;
     private final EventSink events;
@@ -127,6 +123,7 @@ final class ConnectionPool {
                 new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) throws IOException {
+                        PeerChannels.configureChannel(channel);
                         channel.pipeline()
                                 .addLast(
                                         usesTls
@@ -138,7 +135,6 @@ final class ConnectionPool {
                 };
         transport
                 .createBootstrap()
-                .option(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_BUFFER_SIZER)
                 .handler(initializer)
                 .connect(address)
                 .addListener(

@@ -63,6 +63,7 @@ public final class PartitionServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        PeerChannels.configureChannel(channel);
                         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
                         if (channel instanceof EpollSocketChannel socket) {
                             socket.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);

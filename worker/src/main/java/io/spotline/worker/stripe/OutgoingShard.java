@@ -35,6 +35,10 @@ final class OutgoingShard {
         return offset == 0 ? shard.header().getSerializedSize() : 0;
     }
 
+    boolean isInHeap() {
+        return shard.content().storage() instanceof CodingStorage.InHeap;
+    }
+
     ShardChunk readChunk(int maxBytes) throws IOException {
         ByteString data = ByteString.EMPTY;
         for (ByteBuffer part : shard.content().viewBytes(offset, maxBytes)) {

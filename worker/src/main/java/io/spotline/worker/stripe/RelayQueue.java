@@ -78,7 +78,21 @@ final class RelayQueue {
         }
         int requestBytes = requestBytesSupplier.getAsInt();
         List<OutgoingShard> batch = takeBatch(requestBytes);
-        context.loop().runDiskAction(() -> readAndSendChunks(batch, requestBytes));
+        if (!isLocal() && batch.stream().allMatch(OutgoingShard::isInHeap)) {
+            readAndSendChunks(batch, requestBytes);
+        } else {
+            context.loop()
+                    .runDiskAction(
+                            () -> {
+                                long startNanos = networkMeter.getThreadNanos();
+                                readAndSendChunks(batch, requestBytes);
+                                networkMeter.addStoringTime(startNanos);
+                            });
+        }
+    }
+
+    private boolean isLocal() {
+        return relay.getWorkerId() == context.workerId();
     }
 
     /** Only a shard that is alone in its batch can exceed {@code requestBytes}. */
@@ -105,9 +119,8 @@ final class RelayQueue {
                 .build();
     }
 
-    /** The only method that runs off the loop. */
+    /** Runs off the loop if it accesses a file, and so changes no field. */
     private void readAndSendChunks(List<OutgoingShard> batch, int requestBytes) {
-        long startNanos = networkMeter.getThreadNanos();
         ReadRequest.Builder builder =
                 ReadRequest.newBuilder()
                         .setKind(ReadKind.READ_KIND_STORE_SHARDS)
@@ -130,7 +143,7 @@ final class RelayQueue {
             }
         }
         ReadRequest request = builder.build();
-        if (relay.getWorkerId() == context.workerId() || sentShards.isEmpty()) {
+        if (isLocal() || sentShards.isEmpty()) {
             BitSet storedChunks = context.shards().storeChunks(request);
             context.loop().postAction(() -> finishRequest(sentShards, storedChunks));
         } else {
@@ -144,7 +157,6 @@ final class RelayQueue {
                                             storedChunks -> finishRequest(sentShards, storedChunks),
                                             () -> failShards(sentShards)));
         }
-        networkMeter.addStoringTime(startNanos);
     }
 
     private void finishRequest(List<OutgoingShard> sentShards, BitSet storedChunks) {

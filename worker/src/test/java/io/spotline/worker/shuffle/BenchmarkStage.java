@@ -7,6 +7,8 @@ import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.ReadPriority;
+import io.spotline.protocol.message.Relays;
+import io.spotline.protocol.message.ShardOrder;
 import io.spotline.protocol.message.StageKey;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.protocol.transport.Addresses;
@@ -16,11 +18,13 @@ import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
 import io.spotline.worker.disk.ShardStore;
+import io.spotline.worker.stripe.ShardSender;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,6 +36,8 @@ final class BenchmarkStage implements AutoCloseable {
     private final Shape shape;
     private final LocationTable table;
     private final FetchContext context;
+    private final ShardSender shardSender;
+    private final List<Peer> relays;
 
     record Shape(int peerCount, int partitionCount, int bucketCount, int sliceBytes) {}
 
@@ -43,6 +49,8 @@ final class BenchmarkStage implements AutoCloseable {
                 new WorkerLoop(transport.getEventLoops().next(), Throwable::printStackTrace);
         DataDirectory directory = new DataDirectory(root, 1);
         PartitionStore holder = new PartitionStore(loop, _ -> {}, directory, Long.MAX_VALUE);
+        ShardStore relayShards = new ShardStore(loop, holder);
+        relayShards.addJob(0);
         PeerSettings settings =
                 new PeerSettings(
                         credentials, Duration.ofMinutes(1), Duration.ofMinutes(1), usesTls, "");
@@ -52,7 +60,7 @@ final class BenchmarkStage implements AutoCloseable {
                                 credentials,
                                 1,
                                 holder,
-                                new ShardStore(loop, holder),
+                                relayShards,
                                 new ChunkServer(),
                                 new BroadcastRelay(),
                                 new NetworkMeter(),
@@ -81,7 +89,20 @@ final class BenchmarkStage implements AutoCloseable {
                         new ShardStore(loop, holder),
                         peers,
                         new BroadcastRelay(),
-                        new MemoryPool(256 << 20));
+                        new MemoryPool(512 << 20));
+        relays = update.getPeersList();
+        shardSender =
+                new ShardSender(
+                        new FetchContext(
+                                1,
+                                loop,
+                                directory,
+                                holder,
+                                relayShards,
+                                peers,
+                                context.relay(),
+                                context.memory()),
+                        new NetworkMeter());
     }
 
     private static long writePartition(
@@ -125,6 +146,39 @@ final class BenchmarkStage implements AutoCloseable {
                                     () -> byteCount.complete(consumeFetch(fetch)));
                         });
         return byteCount.join();
+    }
+
+    /** Sends one shard of a partition to each peer, and waits for their acknowledgements. */
+    void sendShards(int partitionIndex, int columnCount) {
+        ShardOrder.Builder order =
+                ShardOrder.newBuilder()
+                        .addKeys(new PartitionId(0, 0, partitionIndex).toKey())
+                        .addDigests(table.getDigest(partitionIndex));
+        Relays.Builder targets = order.getRelaysBuilder().setColumnCount(columnCount);
+        relays.forEach(peer -> targets.addShardIndexes(targets.getPeersCount()).addPeers(peer));
+        CompletableFuture<Integer> storedCount = new CompletableFuture<>();
+        context.loop()
+                .postAction(
+                        () ->
+                                shardSender.applyOrder(
+                                        order.build(),
+                                        event ->
+                                                storedCount.complete(
+                                                        event.getShardsStored()
+                                                                .getShardIndexesCount())));
+        if (storedCount.join() != relays.size()) {
+            throw new IllegalStateException("storedCount=" + storedCount.join());
+        }
+    }
+
+    /** Returns the TCP segments that the whole network namespace has sent. */
+    static long readSegmentCount() throws IOException {
+        List<List<String>> rows =
+                Files.readAllLines(Path.of("/proc/net/snmp")).stream()
+                        .filter(line -> line.startsWith("Tcp:"))
+                        .map(line -> List.of(line.split(" ")))
+                        .toList();
+        return Long.parseLong(rows.get(1).get(rows.get(0).indexOf("OutSegs")));
     }
 
     private static long consumeFetch(InputFetch fetch) {

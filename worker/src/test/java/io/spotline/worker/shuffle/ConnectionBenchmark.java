@@ -1,10 +1,7 @@
 package io.spotline.worker.shuffle;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * Measures the CPU time and TCP segments of both ends for one request per peer over TLS. The first
@@ -27,25 +24,17 @@ final class ConnectionBenchmark {
             Thread.sleep(IDLE_DURATION);
             StringBuilder results = new StringBuilder("CPU ms/segments per peer in each round:");
             for (int round = 0; round < ROUND_COUNT; round++) {
-                long startSegmentCount = readSegmentCount();
+                long startSegmentCount = BenchmarkStage.readSegmentCount();
                 long startNanos = BenchmarkStage.getCpuNanos();
                 stage.fetchBucket(round);
                 Thread.sleep(IDLE_DURATION);
                 double cpuMillis = (BenchmarkStage.getCpuNanos() - startNanos) / 1e6;
-                double segmentCount = (double) (readSegmentCount() - startSegmentCount);
+                double segmentCount =
+                        (double) (BenchmarkStage.readSegmentCount() - startSegmentCount);
                 results.append(
                         " %.2f/%.1f".formatted(cpuMillis / peerCount, segmentCount / peerCount));
             }
             System.out.println(results);
         }
-    }
-
-    private static long readSegmentCount() throws IOException {
-        List<List<String>> rows =
-                Files.readAllLines(Path.of("/proc/net/snmp")).stream()
-                        .filter(line -> line.startsWith("Tcp:"))
-                        .map(line -> List.of(line.split(" ")))
-                        .toList();
-        return Long.parseLong(rows.get(1).get(rows.get(0).indexOf("OutSegs")));
     }
 }
