@@ -69,11 +69,23 @@ final class TrainCommand implements Callable<Integer> {
               GROUP BY 1, 2 HAVING count(*) > 0)
             SELECT name, y, n + kinds, round(mean, 2), total::DOUBLE, coalesce(gene, ''), rank() OVER (ORDER BY n) FROM totals
             UNION ALL SELECT NULL, 1, 2, 3, 4, 'x', 5 ORDER BY 1 LIMIT 10""";
-    // Whatever C2 compiles in training, every worker compiles on first use. These thresholds
-    // restrict that to the data path.
+    // Whatever is compiled in training, every worker compiles on first use. These classes are hot
+    // only because the training run has no cache; see journal/cold-workers.md.
     private static final String RECORDING_JVM_OPTIONS =
-            "-XX:AOTCacheOutput=worker.aot -XX:Tier4MinInvocationThreshold=20000"
-                    + " -XX:Tier4CompileThreshold=300000 -XX:Tier4BackEdgeThreshold=600000";
+            Stream.of(
+                            "java.io.",
+                            "java.lang.classfile.",
+                            "java.math.",
+                            "java.util.jar.",
+                            "java.util.zip.ZipFile",
+                            "jdk.internal.classfile.",
+                            "jdk.internal.loader.",
+                            "sun.nio.fs.",
+                            "sun.security.ec.",
+                            "sun.security.util.",
+                            "sun.util.")
+                    .map(" -XX:CompileCommand=CompileThresholdScaling,%s*::*,1000.0"::formatted)
+                    .collect(Collectors.joining("", "-XX:AOTCacheOutput=worker.aot", ""));
 
     @Parameters(paramLabel = "DIR", description = "An empty directory, which the caller deletes.")
     private Path directory = Path.of("");
@@ -139,6 +151,8 @@ final class TrainCommand implements Callable<Integer> {
                 "--cores=1",
                 "--memory=1g",
                 "--notice=100ms",
+                "--loopback-tls",
+                "--compression=adaptive",
                 "--data-directory=worker-process");
     }
 
@@ -246,7 +260,7 @@ final class TrainCommand implements Callable<Integer> {
         }
         List<String> endpoints =
                 addresses.stream().map(CoordinatorAddress::getWorkerEndpoint).toList();
-        // One peer uses TLS, as peers on other machines do.
+        // One peer uses TLS, as the recording worker and peers on other machines do.
         for (boolean usesTls : List.of(false, true)) {
             Worker.start(
                     WorkerConfig.createBuilder(
