@@ -12,7 +12,7 @@ case ${1:-} in
   nightly) job=(--job-report "$directory/nightly-profile.json" --data-scale 2609) ;;
   nightly-scaled) job=(--job-report "$directory/nightly-profile.json" --data-scale 2609 --ideal-time 8000s) ;;
   weighted)
-    job=(--job-report "$directory/../fleet/weighted-nightly-100-profile.json" --data-scale 1667 --ideal-time 8000s)
+    job=(--job-report "$directory/../fleet/weighted-nightly-484-profile.json" --data-scale 344.4 --ideal-time 8000s)
     ;;
   *)
     echo "JOB='${1:-}'; expected hash-chain, nightly, nightly-scaled or weighted" >&2
