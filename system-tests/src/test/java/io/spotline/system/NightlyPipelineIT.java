@@ -2,6 +2,7 @@ package io.spotline.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.spotline.cli.cluster.Installation;
@@ -140,6 +141,32 @@ class NightlyPipelineIT {
         assertThat(report.get("revocation_count").getAsInt()).isPositive();
         assertThat(report.getAsJsonArray("stages"))
                 .noneMatch(stage -> stage.getAsJsonObject().get("unused").getAsBoolean());
+    }
+
+    /** The seeds read the unique pairs on their holders, and the placements through a shuffle. */
+    @Test
+    void stripesAStageWithNarrowAndShuffleReaders() throws Exception {
+        Files.writeString(
+                directory.resolve("trace.csv"),
+                """
+                time_s,event,target,value
+                2,revoke,0,0
+                3,restore,0,
+                5,revoke,1,0
+                6,restore,1,
+                """);
+
+        JsonObject report =
+                runPipeline(
+                        "striped", "--workers=4", "--policy=adaptive-grid", "--trace=trace.csv");
+
+        checkDigests(directory.resolve("striped"));
+        assertThat(report.get("revocation_count").getAsInt()).isPositive();
+        assertThat(report.getAsJsonArray("stages"))
+                .map(JsonElement::getAsJsonObject)
+                .filteredOn(stage -> stage.get("name").getAsString().endsWith("unique_pairs"))
+                .singleElement()
+                .matches(stage -> stage.get("stripe_count").getAsInt() > 0, "is striped");
     }
 
     private JsonObject runDemo(Object... options) throws Exception {
