@@ -124,7 +124,7 @@ final class JobSubmitter {
     private void commitSubmission(JobSubmitted submission)
             throws IOException, InterruptedException {
         JobDefinition definition = submission.getDefinition();
-        checkOutput(definition.getOutputUri());
+        checkOutput(submission);
         JobSubmitted pinned =
                 ResumptionPlanner.addResumption(
                         context.planner().pinInputs(submission, state.getJarGeneration()),
@@ -133,7 +133,7 @@ final class JobSubmitter {
         AccessProbes.checkAccess(context.store(), pinned);
         JobSubmitted planned = leader.getCaches().addLookup(pinned);
         // Another job can have published and ended while the inputs were listed.
-        checkOutput(definition.getOutputUri());
+        checkOutput(submission);
         claimCache(planned);
         int groupEpoch = leader.getMember().getGroup().getGroupEpoch();
         RecordOutcome outcome =
@@ -183,7 +183,12 @@ final class JobSubmitter {
     }
 
     /** Reads the reservation first, because a job publishes before it releases its output. */
-    private void checkOutput(String outputUri) throws IOException, InterruptedException {
+    private void checkOutput(JobSubmitted submission) throws IOException, InterruptedException {
+        if (submission.hasQueryResult()) {
+            // Only this job's id names its result, inside the cluster's own directories.
+            return;
+        }
+        String outputUri = submission.getDefinition().getOutputUri();
         if (state.findOutputOwner(outputUri).isPresent()) {
             throw createReservationRefusal(outputUri);
         }
