@@ -106,3 +106,14 @@ The loaded machine had hidden this, because its threads rarely run at the same t
 | `TypeProfileLevel=0` | 49.0 → 48.0 | 33.6 → 34.6 | No gain |
 | That, without profiles of casts and inlined calls | 49.0 → 49.3 | 33.6 → 36.2 | No gain |
 | A young generation of 32 MB, to stay in the cache | 49.0 → 54.1 | 33.6 → 41.9 | Slower |
+
+## The raised limits are deleted
+
+HotSpot's limits from the start bound what `InliningLimits` could gain. Measured task CPU-seconds of a job's second run on one one-core worker, with the variants side by side, three times:
+
+| Limits | Nightly pipeline, 3M pairs | `aggregation`, 50M rows | `skewed-join`, 50M rows | C2 in the first nightly job |
+| --- | --- | --- | --- | --- |
+| Low | 36.4, 36.0, 36.5 | 7.1, 7.5, 8.7 | 9.1, 9.3, 12.7 | 5.9, 5.5, 5.2 |
+| HotSpot's | 36.9, 34.8, 37.4 | 6.3, 7.0, 8.6 | 9.8, 8.5, 12.7 | 12.8, 10.7, 10.1 |
+
+Only `aggregation` gained in all three runs, by 1% to 11%. That does not justify writing to the JVM's variables. [cold-workers.md](cold-workers.md) has the later thresholds and training.

@@ -82,6 +82,7 @@ public final class Speculator {
                 // A second attempt would only take the store's bandwidth from the first.
                 boolean isHedged =
                         job.policy != PolicyKind.LINEAGE
+                                && job.policy != PolicyKind.NONE
                                 && !stage.isDivisible()
                                 && !stage.isSink()
                                 && unannouncedRate * fleet.getWorkerCount() * meanMicros / 1e6
