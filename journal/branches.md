@@ -92,6 +92,7 @@ If one runs during the definition, the JDK counts as a library with unreadable s
 | Never reuse after such a call | A job that registers a provider or a driver could not be resumed at all. |
 
 The price is a miss of all branches after an edit of the sheet if `define` configures logging, loads native code, or uses a part of the JDK outside the probe's list, such as JDBC.
+One ordinary call each of Guava, commons-lang3, commons-math3, Gson, Jackson, SnakeYAML, SLF4J and the JDK's XML parser ran no probe.
 
 ## Why retained jobs and caches keep two catalogs
 

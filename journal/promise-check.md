@@ -505,5 +505,5 @@ Three checks exempted jobs with branches. None does now, and `test_branch_checks
 
 At 33a45895, at load averages of 80 to 150, seeds 23020 and 23039 (only coordinator kills) passed, and 23023 failed `accounting`. None left an upload in a cache.
 In 23023, `recover` lost the last second of a job's records, and the job was cancelled 0.9 s after its workers had registered again. It reported 0.04 s of compute time, where the task log shows at least 0.08 s.
-By reading, `Accountant.addDiscardedResults` counts the partitions that a worker lists one by one, but not those of completed stages, which arrive as inventories without times.
-A branch's stages complete within that second more often than others. No output is affected. It is not fixed, and the check is unchanged.
+`Accountant.addDiscardedResults` counts only the results that the workers still hold. A guess is that the old leader had already deleted these, after the short stages that read them.
+The first guess, that they arrived as inventories without times, is wrong: those cover only stages that the new leader knows as completed. No output is affected. It is not fixed, and the check is unchanged.
