@@ -63,10 +63,12 @@ On a quieter machine such a JVM took 17.0 CPU-seconds: tasks 5.7, C2 4.2, C1 2.4
 - **Netty's TLS handler stops encrypting at the channel's high water mark.** `strace` showed one `writev` per 48 KiB, each of which left a partial segment. A mark above the largest message gives the table's gain.
 - Shards on the heap are now framed on the worker loop. That spares up to 64 threads, and 6% to 8% of the first round; later rounds do not change.
 - Encrypting 256 KiB per buffer instead of 16 KiB gained nothing.
+- For 22 stripes and 44 parity shards, groups of six inputs and a doubling fused with the first pass cut the Reed-Solomon kernel from 0.91 to 0.58 s per GB of parity. The benchmark's total did not change,
+  probably because each file then allocates 1 MiB of tables, so that was reverted.
 - A busy worker's other threads woke 72 times a second, for 0.9% of its core. 30 of those were the disk monitor, which now runs once a second while the disk has room.
 
 ## What stands in the way
 
 - **JDK 25 caches no machine code.** A JVM compiles 7,500 methods with C1 and 1,400 with C2, and no method takes over 4% of that. Every threshold trades compile time for slow code at about one to one.
 - **A request costs 0.25 ms and three packets, however small,** spread over Netty, protobuf and the kernel. Only fewer shards and connections reduce that. Cryptography is [a sixth of a cold connection](scale.md#where-the-time-goes), so resumption and other keys were not tried.
-- A relay still copies a shard through the heap, about 5% of the benchmark's time. Heartbeats on standby connections are 8 of an idle worker's 12 packets per second, and [must stay frequent](failover.md).
+- A relay still copies a shard through the heap, about 5% of the benchmark's time. Heartbeats on standby connections are about 8 of an idle worker's 12 packets per second, and [must stay frequent](failover.md).
