@@ -95,3 +95,8 @@ The main job has 800 workers, and this release has only been simulated there: 1.
 its 28 peers per row or its 800 requests per barrier. The earlier runs also lack what the machines did during each stage, which the fleet script now samples every second.
 So this needs 800 workers, or the most that can be had, without faults and under `crash`. [Where the time goes](where-the-time-goes.md) has the result.
 800 were refused, so it ran on 484, for 211 core-hours.
+
+## 6. Do striping stage 5 and spreading a lost relay's cells repair that night?
+
+Both causes were found in the samples of the fifth run, and the simulator shows neither: the handshakes of a direct shuffle among 484 workers, and a core that receives from hundreds of senders.
+The next changes depend on what remains. So this repeats the same `crash` night on the same number of workers. The run without faults is not repeated.
