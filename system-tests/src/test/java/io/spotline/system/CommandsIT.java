@@ -204,9 +204,9 @@ class CommandsIT {
             request.putArguments("%026d".formatted(index), "");
         }
 
-        // Only the leader notices that the request names no release.
+        // Only the leader notices that the request names no job.
         assertThatThrownBy(() -> cluster.client.submitJob(request.build()))
-                .hasMessageContaining("release");
+                .hasMessageContaining("needs either sql, or jar_sha256");
     }
 
     @Test
