@@ -100,3 +100,9 @@ So this needs 800 workers, or the most that can be had, without faults and under
 
 Both causes were found in the samples of the fifth run, and the simulator shows neither: the handshakes of a direct shuffle among 484 workers, and a core that receives from hundreds of senders.
 The next changes depend on what remains. So this repeats the same `crash` night on the same number of workers. The run without faults is not repeated.
+Commit d23f8390, 145 core-hours: 475 s instead of 570 s, with the same digest. [Its table](where-the-time-goes.md) says what remains.
+
+## 7. Is the regression of the data-bound pipeline gone?
+
+The rule for splits has changed, and the simulator is up to twice too optimistic for this pipeline. Its 144 GB fit no single machine, so this needs 100 workers under `peak`, with a new seed.
+The same machines repeat the weighted pipeline, whose protection and workers have changed.
