@@ -169,6 +169,29 @@ def test_exception_shows_its_traceback(session: spotline.Session) -> None:
         list_numbers(create_numbers(session), read_missing_column)
 
 
+@pytest.mark.parametrize("value", ["read1", b"read1", {1: 2}])
+def test_single_value_is_not_split_into_rows(
+    session: spotline.Session, value: object
+) -> None:
+    with pytest.raises(spotline.JobError, match='column "n" of the result is one'):
+        list_numbers(create_numbers(session), lambda _: [{"n": value}])
+
+
+def test_polars_categories_become_strings(session: spotline.Session) -> None:
+    names = ["b", None, "a"]
+
+    def create_categories(_: pyarrow.RecordBatch) -> polars.DataFrame:
+        return polars.DataFrame({"name": names}).select(
+            category=polars.col("name").cast(polars.Categorical),
+            enum=polars.col("name").cast(polars.Enum(["a", "b"])),
+        )
+
+    schema = pyarrow.schema({"category": "string", "enum": "string"})
+    frame = create_numbers(session).map_batches(create_categories, schema=schema)
+
+    assert frame.to_arrow().to_pydict() == {"category": names, "enum": names}
+
+
 def test_invalid_arguments_are_refused_before_submission(
     session: spotline.Session,
 ) -> None:

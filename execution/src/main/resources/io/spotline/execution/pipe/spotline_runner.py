@@ -238,6 +238,9 @@ def convert_table(table: Any, schema: Any) -> Any:
                     f'{describe_mismatch()}; column "{field.name}" differs'
                 )
             try:
+                if pa.types.is_dictionary(column.type):
+                    # pyarrow cannot decode every value type, such as the string_view of Polars.
+                    column = column.cast(pa.dictionary(pa.int64(), field.type))
                 column = (
                     column.cast(field.type) if len(column) else pa.array([], field.type)
                 )
@@ -256,6 +259,13 @@ def list_tables(result: Any) -> Iterator[Any]:
     elif pandas is not None and isinstance(result, pandas.DataFrame):
         yield pa.Table.from_pandas(result, preserve_index=False)
     elif isinstance(result, Mapping):
+        for name, column in result.items():
+            # pyarrow would make a row of each character, byte or key.
+            if isinstance(column, (str, bytes, bytearray, Mapping)):
+                raise UsageError(
+                    f'column "{name}" of the result is one {type(column).__name__}, expected a'
+                    " list or an array; convert rows with pyarrow.Table.from_pylist"
+                )
         yield pa.table(dict(result))
     elif hasattr(result, "__arrow_c_stream__") and hasattr(result, "schema"):
         yield result if isinstance(result, pa.Table) else pa.table(result)
