@@ -137,9 +137,9 @@ MUTANTS = {
         "worker_kill",
     ),
     "submissions": Mutant(
-        "LeaderService",
-        "awaitDecision();\n        }\n        leader.getPublisher().awaitMarker(jobId);\n        return reporter.findLoggedReport(jobId).orElseThrow();",
-        "} return reporter.createReport(jobId);",
+        "JobSubmitter",
+        "barriers.awaitDecision();\n        }\n        leader.getPublisher().awaitMarker(jobId);\n        return leader.getReporter().findLoggedReport(jobId).orElseThrow();",
+        "} return leader.getReporter().createReport(jobId);",
         "coordinator_pause",
     ),
     "cancellations": Mutant(
@@ -150,8 +150,8 @@ MUTANTS = {
     ),
     "final_states": Mutant(
         "JobReporter",
-        "return end.get().getJobEnded();",
-        "return end.get().getJobEnded().toBuilder().setCopiedBytes(System.nanoTime()).build();",
+        "return end.get().getJobEnded().toBuilder()",
+        "return end.get().getJobEnded().toBuilder().setCopiedBytes(System.nanoTime())",
         "coordinator_pause",
     ),
     "completion": Mutant(
