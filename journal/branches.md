@@ -122,18 +122,53 @@ At 59aab5a5, on an idle machine with 32 vCPUs (AMD EPYC), once each. Two benchma
 | A fifth of the entries damaged, then also under `crash` (12 revocations) | The same | 27 and 23 branches ran, none failed, and the files are equal. | |
 | 100 samples of 50,000 pairs, 24 cores | `measure_sequencing.py --samples 100 --pairs 50000 --cases lineage crash` | 139.7 s = 1.68 times the tools' 1,992 CPU-s ÷ 24, and 156.0 s = 1.88 under `crash`: both missed | 1.10; 1.30 |
 
-In the last case the slots were 97% busy, so scheduling is not the cause. The eight workers' JVMs used 869 CPU-s, 393 of them in tasks' threads, beside MinIO and three coordinators on the same cores.
-A ratio of 1.10 needs about a fifth of that, or tools that take longer per read, as bwa does on a human genome.
-
 The simulator's night (`simulate --branches 1000 --sample 8`) has an ideal of 8,000 s. It takes 8,327 s with `--trace none`, and 9,249 s with `--trace crash` (1,356 revocations, no failed branch).
 Both copy 26 to 31 TB between workers.
 
+### Where the example's other CPU time goes
+
+The slots were 97% busy, so scheduling is not the cause. `perf` on one worker with 12 samples of 50,000 pairs, in CPU-seconds per sample beside 17 in the tools:
+
+| Work | Per | CPU-s | Change |
+| --- | --- | --- | --- |
+| Tasks' threads: ten passes over the reads, with no method above 8% except those of the next two rows | Read | 2.2 | |
+| Deflating the BAM file, inflating the FASTQ files | Read | 0.45 | |
+| zstd of all partitions, which the benchmark selected | Read | 1.0 | It uses the default codec. |
+| Searching `/proc` for a command's background processes | Command | 0.8 | The tracer knows when the last one has exited. |
+| Starting each command's watchdog | Command | 0.4 | A traced command needs none. |
+| The tracer's thread | Command | 0.6 | |
+| JIT compilers: 9 to 14 s per worker, and 17 to 19 s in the leader | JVM | | |
+
+A profile that follows processes missed a third of the JVMs' time, because a thread that lives for less than one sampling period gets no sample. A profile of the cores shows those.
+The guess that each branch compiles its own classes was wrong: compilation ends after 30 s.
+
+Each change by itself, with 28 samples on `4x3` on an idle machine, 95ed5501 and 145e5187 alternating, and both codecs at once on separate cores (measured):
+
+| Build | Codec | Wall seconds | Workers' JVMs, CPU-s | Wall time ÷ (tools' CPU time ÷ cores) |
+| --- | --- | --- | --- | --- |
+| Before | zstd | 75.7, 71.8, 71.4 | 260, 236, 233 | 1.73, 1.73, 1.71 |
+| Before | Default | 73.5, 68.8, 69.4 | 238, 207, 204 | 1.67, 1.65, 1.68 |
+| No search, no watchdog | zstd | 68.4, 65.7, 68.4 | 212, 203, 210 | 1.66, 1.66, 1.66 |
+| No search, no watchdog | Default | 65.7, 64.3, 65.7 | 184, 180, 182 | 1.59, 1.60, 1.59 |
+
+**1.10 is out of reach with samples this small.** It allows 1.7 CPU-s per sample for everything but the tools. The tasks' threads alone take 2.6, and a command that runs for
+0.6 s pays a shell, a tracer and four threads. Only a plan that keeps the reads in the tools' files would avoid the passes, and it would have no shuffle.
+With 2 samples of 500,000 pairs and batches of 62,500, the worker's JVM used 80 CPU-s, warm-up included, beside 598 in the tools: 13%, against 37% above (measured on a loaded machine).
+
 ### 100,000 hits
 
-On a machine at a load of 100 to 250, the client needed 55 CPU-s to define 100,100 branches twice, for the plan and for their identities. The leader had 2.9 GB resident.
-It spent about 55 CPU-s on 100,100 local globs, of which the mount table, a second expansion and a 256 KiB buffer per file were over half, and are now avoided.
-Two loops of each scheduling pass visited all restores and all inputs of the gathering task, and now resume where they stopped.
-Before these changes the submission took about 115 s, against a target of 60 s to the first task, and the job was cancelled during its restores. It has not been measured since; `measure_branches.py hits` needs about 30 minutes.
+The first such job that ran to its end failed: one task gathered all branches, opened a spill file for each, and reached the limit of 20,000 descriptors. A gathering task now has at most 256 inputs.
+
+| Cost for 100,100 branches, at load averages of 60 to 100 | Change |
+| --- | --- |
+| The client defines each branch twice: 54 s, over half of it for the identities | Four threads compute those. The job's own functions still run one at a time. |
+| The listing of the entries: 100 pages in sequence, 0.2 s each in the stand-in store | 16 listings at once, by the first digit |
+| The check of side files' paths created all 1.5 million stages: a sixth of the leader's samples during the submission | Only for branches with side files |
+| An entry that the index lacks took a HEAD and a GET | One GET |
+| Two restores per worker at a time | 16 for files below 256 KiB |
+
+The gains were not measured one by one. Before them the submission took 245 s, of which about 100 were a repetition after a pause had ended the leader's term.
+After them, with right output and 3.6 GB resident in the leader, the first task started after 112 s at a load average of 220, and the job took another 136 s.
 
 ## Open
 
