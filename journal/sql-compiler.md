@@ -56,11 +56,15 @@ Probing operators by hand found the precedence of `&`, which no corpus had. Writ
 | 1,000 seeds with a key filter wherever one is valid, and shuffles from 12 rows (two edited constants) | All equal |
 | BAM and VCF records with a contig and position 0, with and without an index | Equal. An unmapped read with a CIGAR was not: its end is now its position, as in htslib. |
 
+`LogicTestCorpus` sampled 40,159 of sqllogictest's 5.5 million queries: up to 60 from each of 616 files, 1,000 from each of `select1` to `select4`, and 100 from `select5`.
+39,698 were equal to DuckDB's without their order, and none differed. Spotline refused 8, all with `IN ()`, and DuckDB 453. DuckDB could not create the tables of one further file.
+
 **A correlated plan is shared too.** The decorrelator pushes its domain into a shared plan once, and gives each use its own copies of the correlated columns.
 `IN` over such a plan is one aggregate, since two joins would each have a domain. Breaking ties by all columns would also work, but prevents pruning and needs an order for lists.
 
 **Ambiguous CSV files are refused.** `gene,2023,2024` is a header and `chr1,1,30` is data, and a line of separators is padding or a row of nulls. Any guess loses or adds a row silently.
-A first line of only text is always a header.
+A first line of only text was at first always a header, which lost a row of a file without one. Now the file must show its header, with text above every column of another type, or the query must state it.
+The alternative, a header unless stated, also loses `chr1,1,30`. The price is `header => true` for a file of only text or without rows.
 
 ## A first timing
 

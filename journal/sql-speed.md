@@ -3,7 +3,51 @@
 The targets: TPC-H at scale factor 30 on 24 cores within 2.5 times DuckDB and 3 times as fast as Spark SQL; an interval join 3 times as fast as Spark with bins; a small query in under 1 s.
 All figures are measured. A *job's* time runs from submission to commit, and a *command's* includes the client's JVM and its planning. The peers plan in a warm process.
 
-## Results
+## With planning on a worker
+
+At 1075566c, on an otherwise idle machine with 32 AMD EPYC cores, one worker with 24. A *request's* time runs from the REST submission to the commit, and includes the planning.
+The engines alternate per query. DuckDB and Spark were slower than the time limits assumed, so **TPC-H has two warm rounds and the interval join one**, not three.
+
+| TPC-H at 30, geometric means | Job | Request | DuckDB | Spark | Request ÷ DuckDB | Spark ÷ request |
+| --- | --- | --- | --- | --- | --- | --- |
+| Warm-up | 1.251 s | 1.646 s | 0.590 s | 5.259 s | 2.79; worst 9.1 (Q1) | 3.20; worst 1.83 (Q7) |
+| Round 1 | 1.010 s | 1.319 s | 0.572 s | 4.558 s | 2.31; worst 6.0 (Q16) | 3.46; worst 1.58 (Q6) |
+| Round 2 | 0.974 s | 1.274 s | 0.559 s | 4.461 s | 2.28; worst 5.5 (Q16) | 3.50; worst 1.94 (Q7) |
+
+All rows were DuckDB's. Each query also ran as a command between the requests, but those times were not kept.
+
+| Other cases | Spotline | Spark with bins |
+| --- | --- | --- |
+| 100 million sorted reads: warm-up, round 1 (jobs) | 3.00, 2.96 s | 7.33, 10.32 s |
+| The same reads in random order | 6.72, 5.05 s | 12.13, 10.86 s |
+| 25 rows, median of 5 | job 0.20 s, request 0.39 s, command 1.21 s | |
+
+**Where TPC-H's time goes** (round 2, the sum of 22 requests). The jobs take 25.0 s, and about 0.3 s per query precede them. The tasks' user CPU time is 322 s, so 13.4 s on 24 cores is the limit for this code.
+
+| Part of the jobs | Seconds |
+| --- | --- |
+| Slots are computing | 18.3, of which 4.9 are not user CPU time: waits for a table or key set, system time and garbage collection |
+| Fetching inputs and the job's jar | 3.1 |
+| Tails of stages | 1.9 |
+| Barriers | 1.7, for about 10 stages per query |
+
+The slots of Q3, Q16 and Q21, which have the largest key sets and tables, use a core for only half of their computing time. Those of Q1 do for 93%.
+
+| Change, on a loaded machine | Gain |
+| --- | --- |
+| **The planner hashes no local file.** It pinned inputs as a submission does, with up to 256 MiB of digests per table, and used none. | 0.29 to 0.13 CPU seconds per TPC-H query at scale factor 3 |
+| **Interval nodes of 256 entries** in groups of 16, instead of 16 entries. A probe missed the cache for each small node's object and arrays. | Below |
+| Reverted: a parallel stage extracts the keys of a large key filter, so that the one thread decodes only longs | 0.24 to 0.16 s for 3 million keys, and 4 MB broadcast instead of 63. But the stage took 0.5 CPU seconds, and the join's own filter returned. |
+| Reverted: the optimizing compiler in the planner | 3 to 5 times the CPU time in the first 12 queries; later ones were not measured |
+
+| 10 million unsorted reads, three concurrent runs each | 16 entries | 64 | 256 |
+| --- | --- | --- | --- |
+| User CPU seconds of the job | 16.9 to 20.2 | 13.3 to 13.9 | 11.4 to 12.0 |
+| Wall seconds of the probes with a heap of 450 MiB, one run | 40 | | 111 |
+
+The last row is the price: a table beyond the heap is mapped, and each lookup decodes whole nodes. The column for 16 entries also lacks later changes to other operators; the profile's search fell from 13.5 to 7.8 s.
+
+## Earlier results, with planning in the client
 
 `benchmarks/compare_sql.py`, on an otherwise idle machine with 32 AMD EPYC cores, one worker with 24. **Each case ran once**, not three times.
 
@@ -53,10 +97,11 @@ Conditions are data, not functions: job code before the division's gate would ne
 
 ## Open, in the order of the expected gain
 
-1. The client's 1.5 s, which exceed most jobs.
-2. A combiner takes over 100 ns per row with string keys (Q1, Q16). Dictionary indexes could be the keys.
-3. One thread builds a key set or a table while the worker's other slots wait: about 0.1 s per TPC-H query.
-4. A final sort takes three stages of 10 to 20 ms, and a shared plan one more before its shuffle.
-5. Sorting batches of reads before the interval lookup.
-6. A worker prefetches whole splits from S3, including unused columns. Reading only the needed chunks requires concurrent requests.
-7. `toString` of generated records uses reflection, so reuse treats their stages as opaque.
+1. One thread builds a key set (75 ns per key) or a table while the worker's other slots wait: up to 4.9 of TPC-H's 25 s. The waiting slots would have to decode blocks for it.
+2. The 0.3 s before a job. At scale factor 3 the leader takes 55 ms of CPU time to hash 256 MiB of local inputs, which are part of the cache's key, and the planner 50 ms to identify the stages.
+3. Unsorted reads take 1.0 µs of CPU time each, against 0.53 µs if sorted, and 3 times Spark's speed needs about 0.65. The rest is dependent cache misses, which only a lookup of several reads at once can overlap.
+4. A combiner takes over 100 ns per row with string keys (Q1, Q16). Dictionary indexes could be the keys.
+5. A worker prefetches whole splits from S3, including unused columns. Reading only the needed chunks requires the footer before the prefetch, and concurrent requests.
+6. A final sort takes three stages of about 10 ms, and a shared plan one more before its shuffle.
+7. `generate_series` has up to 1,024 tasks, like `range`, and so has its result that many files. Fewer tasks would serialize a short series that feeds expensive work.
+8. `toString` of generated records uses reflection, so reuse treats their stages as opaque.
