@@ -7,7 +7,9 @@ import io.spotline.scheduler.model.Edge;
 import io.spotline.scheduler.model.HazardRisk;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.protection.LossModel.Damage;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -71,6 +73,11 @@ final class StageCosts {
     private final double rebuildSeconds;
     private final double productionSeconds;
     private final double missingFraction;
+
+    /** The inputs whose shards are on the workers that would get this stage's. */
+    private final List<CodedInput> codedInputs = new ArrayList<>();
+
+    private record CodedInput(double damageProbability, double delaySeconds) {}
 
     private final Map<Hazard, Outlook> outlooks = new EnumMap<>(Hazard.class);
 
@@ -148,7 +155,10 @@ final class StageCosts {
                         - (double) workerCount / GridPlacement.chooseColumnCount(workerCount));
     }
 
-    /** Inputs are rebuilt side by side and often share ancestors, so the worst one counts. */
+    /**
+     * Inputs are rebuilt side by side and often share ancestors, so the worst one counts. Fills
+     * {@link #codedInputs}.
+     */
     private double findInputDelaySeconds(Hazard hazard, double exposureSeconds) {
         double seconds = 0;
         for (StageRun input : stage.inputs) {
@@ -159,8 +169,13 @@ final class StageCosts {
                             : risk.exposureSeconds;
             double bypassFraction = Math.min(1, otherSeconds / (1e-9 + exposureSeconds));
             if (stage.branch == null || input.branch != null) {
-                seconds =
-                        Math.max(seconds, risk.delaySeconds * (1 - BYPASS_WEIGHT * bypassFraction));
+                double delaySeconds = risk.delaySeconds * (1 - BYPASS_WEIGHT * bypassFraction);
+                seconds = Math.max(seconds, delaySeconds);
+                if (hazard == Hazard.BURST
+                        && input.copies.grid != null
+                        && risk.damageProbability > 0) {
+                    codedInputs.add(new CodedInput(risk.damageProbability, delaySeconds));
+                }
             }
         }
         return seconds;
@@ -413,8 +428,21 @@ final class StageCosts {
                                             : 0);
                     case TOTAL_LOSS -> 0;
                 };
+        double inputSeconds = damage.probability() * getOutlook(hazard).inputDelaySeconds();
+        if (hazard == Hazard.BURST && protection.isCoded()) {
+            // A row has the same relays in all stages, so a burst that breaks one code also breaks
+            // the weaker ones.
+            for (CodedInput input : codedInputs) {
+                inputSeconds =
+                        Math.max(
+                                inputSeconds,
+                                Math.min(1, damage.probability() / input.damageProbability())
+                                        * input.delaySeconds());
+            }
+        }
         return damage.fraction() * rebuildSeconds
-                + damage.probability() * (waitSeconds + getOutlook(hazard).inputDelaySeconds());
+                + damage.probability() * waitSeconds
+                + inputSeconds;
     }
 
     private double estimateRestoreDelay(Damage damage) {

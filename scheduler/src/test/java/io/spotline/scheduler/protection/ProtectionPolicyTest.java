@@ -11,6 +11,7 @@ import io.spotline.scheduler.estimate.CopyCostEstimator.CopyCost;
 import io.spotline.scheduler.estimate.RevocationRates;
 import io.spotline.scheduler.model.CheckpointState;
 import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.StageGrid;
 import io.spotline.scheduler.model.StageRun;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,24 @@ class ProtectionPolicyTest {
         // The rebuild has one level instead of two.
         assertThat(assessSecondStage().estimateCostSeconds(Protection.createCopies(1)))
                 .isCloseTo(unprotectedSeconds / 2, withinPercentage(5));
+    }
+
+    @Test
+    void doesNotRelyOnAnInputWhoseCodeHasTheSameRelays() {
+        StageRun input = job.stages.get(0);
+        CostModel model = assessSecondStage().model;
+        input.risk.burst.damageProbability = 0.1;
+        input.risk.burst.delaySeconds = 10;
+        Protection behindCopies =
+                ProtectionPolicy.chooseProtection(new StageCosts(job.stages.get(1), model), false);
+
+        input.copies.grid = new StageGrid(input, 10);
+
+        assertThat(
+                        ProtectionPolicy.chooseProtection(
+                                        new StageCosts(job.stages.get(1), model), false)
+                                .parityCount())
+                .isGreaterThan(behindCopies.parityCount());
     }
 
     @Test
