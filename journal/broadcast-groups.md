@@ -39,7 +39,4 @@ Measured on 400 machines without faults, one run each, as seconds of fetching:
 | 0.4.0 | 4.6 | 1.2 | 2.0 | 1.1 | 0.9 |
 | With groups (3b3989e0) | 7.3 | 0.3 | 0.4 | 0.4 | 0.5 |
 
-## Open
-
-**Stage 12 became slower, and the cause is unknown.** Three workers were the slowest source of 76 to 143 readers each, which is more than a group. None of them had computed a file of the broadcast, so
-blaming that stage's wait on the broadcast may have been wrong. They may have served shuffle files or forwarded requests.
+**Blaming stage 12's wait on its broadcast was wrong.** One of its shuffle inputs [was not striped](busy-workers.md#a-stage-without-a-grid).

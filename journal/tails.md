@@ -117,10 +117,8 @@ Without faults, the job's tails fell from 40 to 19 s, most of that in the last s
 
 ## Open
 
-- **An attempt on a worker that is busy with traffic can be split again and again.** Each split's extracts slow it further, so its estimate stays long, and the parts are nearly empty. In simulated
-  HashChain nights on 100 workers, one task had 918 attempts and held its stage for 9 s. The simulator gives traffic strict priority; the most on real machines was 223 attempts.
-  A backoff between splits that yield no work, or a backup for such an attempt, has not been tried.
-- **The takeover (4baccb11) is reverted.** It gained about 5 s on 400 simulated workers, which is one night's noise. In those HashChain nights, without `--cold-start`, it raised the tasks with over
+- An attempt on a worker that was busy with traffic was split again and again, up to 918 times in a simulated HashChain night. [busy-workers.md](busy-workers.md) has the fix.
+- **The takeover (4baccb11) is reverted.** It gained about 5 s on 400 simulated workers, which is one night's noise. In simulated HashChain nights, without `--cold-start`, it raised the tasks with over
   300 attempts from 1, 1 and 2 to 6, 4 and 6. Tails grew by 7 to 33 s and fetches shrank by 13 to 19 s, for wall times of 768, 777 and 746 s against 738, 777 and 745 s. No real machine has run it.
 - A short stage with much data, such as 17, is still divided on early estimates, and its heads then wait 1 to 2 s for pieces.
 - A range that is still fetching can lose its slot to a queued task of a less urgent stage, and then waits for that whole task.

@@ -11,8 +11,8 @@
  * no upload ends. A wide side stage waits for the largest output's upload if its own outputs are
  * small, no command depends on it, and its input is cheap to keep.
  *
- * <p>An idle slot duplicates a straggler, an attempt that may be hanging, and one without progress
- * on a new JVM. The first result wins. If no attempt of the cluster makes progress while a task
- * waits, the newest is cancelled.
+ * <p>An idle slot duplicates a straggler, an attempt that may be hanging, one that mostly waits for
+ * a CPU, and one without progress on a new JVM. The first result wins. If no attempt of the cluster
+ * makes progress while a task waits, the newest is cancelled.
  */
 package io.spotline.scheduler.dispatch;
