@@ -7,6 +7,7 @@ import io.spotline.scheduler.model.Attempt;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.StageResults;
 import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.model.Task;
 import io.spotline.scheduler.model.WorkerState;
 
 /**
@@ -106,12 +107,9 @@ public final class AttemptClassifier {
         long nowMicros = outbox.getNowMicros();
         long remainingMicros = SlotForecast.estimateRemainingMicros(attempt, nowMicros);
         long slotMicros = attempt.getSlotMicros(nowMicros);
-        double fetchSeconds =
-                attempt.extracts.isEmpty()
-                        ? DivisionCost.estimateSendSeconds(attempt.task, copyCosts.estimateCost())
-                        : 0;
         double repetitionMicros =
-                1e6 * fetchSeconds + workFraction * (double) (slotMicros + remainingMicros);
+                estimateFetchMicros(attempt)
+                        + workFraction * (double) (slotMicros + remainingMicros);
         // A short wait predicts little of a long remainder.
         return Math.min(remainingMicros, 2 * slotMicros) > MIN_GAIN_MICROS + repetitionMicros;
     }
@@ -123,8 +121,22 @@ public final class AttemptClassifier {
     /** Returns whether a split is expected to relieve {@code attempt}, which has reported. */
     public boolean isWorthDividing(Attempt attempt) {
         return attempt.forecast.divisibleCount > 0
-                && DivisionCost.estimateCost(attempt.task, copyCosts.estimateCost()).movedSeconds()
-                        < MAX_MOVED_FRACTION * attempt.task.estimateMicros() / 1e6;
+                && isWorthDividing(attempt.task, (double) attempt.task.estimateMicros());
+    }
+
+    boolean isWorthDividing(Task task, double taskMicros) {
+        return DivisionCost.estimateCost(task, copyCosts.estimateCost()).movedSeconds()
+                < MAX_MOVED_FRACTION * taskMicros / 1e6;
+    }
+
+    /** Returns the time that a duplicate of {@code attempt} would need for its input. */
+    long estimateFetchMicros(Attempt attempt) {
+        return attempt.extracts.isEmpty()
+                ? (long)
+                        (1e6
+                                * DivisionCost.estimateSendSeconds(
+                                        attempt.task, copyCosts.estimateCost()))
+                : 0;
     }
 
     /** Updates {@link Attempt#isOverdue} and {@link Attempt#isHanging} in {@code stage}. */

@@ -19,7 +19,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Uses idle slots for second attempts of tasks that are slow, on a new JVM, or likely to be lost.
+ * Uses idle slots for second attempts of tasks that are slow, late, on a new JVM, or likely to be
+ * lost.
  */
 public final class Speculator {
     /** Above this many expected silent losses per task time, idle slots duplicate the tail. */
@@ -34,6 +35,7 @@ public final class Speculator {
     private final AttemptClassifier classifier;
     private final HealthMonitor health;
     private final Outbox outbox;
+    private final TailRule tailRule;
     private long nextScanMicros;
 
     public Speculator(
@@ -49,11 +51,13 @@ public final class Speculator {
         this.classifier = classifier;
         this.health = health;
         this.outbox = outbox;
+        tailRule = new TailRule(classifier);
     }
 
     /** Call after the dispatcher, so that a slot is idle only if no runnable task can use it. */
     public void launchDuplicates(List<JobRun> jobs, double unannouncedRate) {
         long nowMicros = outbox.getNowMicros();
+        tailRule.observeLoad(jobs, fleet.getSlotCount(), nowMicros);
         if (nowMicros < nextScanMicros || !fleet.hasIdleSlot()) {
             return;
         }
@@ -62,7 +66,7 @@ public final class Speculator {
                         ? 0
                         : MAX_SCAN_INTERVAL_MICROS;
         List<Attempt> urgentAttempts = new ArrayList<>();
-
+        List<Attempt> lateAttempts = new ArrayList<>();
         List<Attempt> coldAttempts = new ArrayList<>();
         List<Attempt> hedgedAttempts = new ArrayList<>();
         for (JobRun job : jobs) {
@@ -96,6 +100,8 @@ public final class Speculator {
                     }
                     if (isUrgent(attempt)) {
                         urgentAttempts.add(attempt);
+                    } else if (tailRule.isLate(attempt, nowMicros)) {
+                        lateAttempts.add(attempt);
                     } else if (ColdStartRule.needsBackup(attempt, classifier, nowMicros)) {
                         coldAttempts.add(attempt);
                     } else if (isHedged && !attempt.isLimitedByStore()) {
@@ -115,6 +121,10 @@ public final class Speculator {
                                 !(isQueued
                                         && ColdStartRule.delaysStart(attempt, worker, nowMicros)));
             }
+        }
+        for (Attempt attempt : lateAttempts) {
+            duplicateAttempt(attempt, worker -> !worker.isCold(nowMicros));
+            attempt.isLate = attempt.hasDuplicate();
         }
         coldAttempts.forEach(
                 attempt -> duplicateAttempt(attempt, worker -> !worker.isCold(nowMicros)));

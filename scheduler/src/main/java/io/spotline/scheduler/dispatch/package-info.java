@@ -12,7 +12,8 @@
  * small, no command depends on it, and its input is cheap to keep.
  *
  * <p>An idle slot duplicates a straggler, an attempt that may be hanging, one that mostly waits for
- * a CPU, and one without progress on a new JVM. The first result wins. If no attempt of the cluster
- * makes progress while a task waits, the newest is cancelled.
+ * a CPU, and one without progress on a new JVM. So it does for any divisible attempt that an idle
+ * fleet has awaited for as long as its repetition takes. The first result wins. If no attempt of
+ * the cluster makes progress while a task waits, the newest is cancelled.
  */
 package io.spotline.scheduler.dispatch;

@@ -119,7 +119,9 @@ public final class Divisions implements JobListener {
                     && attempts.lowerEnd(attempt, split.getRanges(0).getRange().getFirst())) {
                 JobReport.Builder counters = task.stage.job.counters;
                 counters.setSplitCount(counters.getSplitCount() + 1);
-                attempt.listDuplicates().forEach(attempts::cancelAttempt);
+                attempt.listDuplicates().stream()
+                        .filter(other -> !other.isLate)
+                        .forEach(attempts::cancelAttempt);
                 divideTask(task);
             }
             if (!split.getExtractsPending()) {

@@ -69,6 +69,12 @@ public final class Attempt {
 
     public boolean wasDuplicated;
 
+    /**
+     * Whether the attempt got a duplicate because an idle fleet waited for it. That one is split
+     * instead, and this one continues beside its parts.
+     */
+    public boolean isLate;
+
     /** Whether an earlier leader has leased the attempt. */
     public boolean isAdopted;
 

@@ -192,7 +192,14 @@ public final class Division {
                 isComplete = false;
                 reachedPositions.add(position);
                 List<Attempt> writers = writersByFirst.get(position);
-                position = writers != null ? writers.getFirst().range.getEnd() : addGap(position);
+                // A duplicate that has been split ends before its late original.
+                position =
+                        writers != null
+                                ? writers.stream()
+                                        .mapToLong(writer -> writer.range.getEnd())
+                                        .min()
+                                        .orElseThrow()
+                                : addGap(position);
             }
             return isComplete ? pieces : null;
         }

@@ -68,6 +68,9 @@ public final class AttemptSplitter {
     /** Slots are held for the reply to a split request for this long. */
     private static final long RESERVATION_MICROS = 2_000_000;
 
+    /** A late attempt is split again if its duplicate has not reported after this time. */
+    private static final long FIRST_REPORT_TIMEOUT_MICROS = 2_000_000;
+
     /** Positions are counted only for a task that has shown to be slower than its reader. */
     private static final long MIN_COUNT_AGE_MICROS = 100_000;
 
@@ -305,16 +308,23 @@ public final class AttemptSplitter {
     }
 
     /**
-     * A split cancels the duplicates of {@code attempt}, so none of them may be a better choice.
+     * A split cancels the duplicates of {@code attempt}, unless they are late, so none of them may
+     * be a better choice.
      */
     private boolean leadsDuplicates(Attempt attempt) {
         List<Attempt> duplicates = attempt.listDuplicates();
+        if (attempt.isLate) {
+            long minLeaseMicros = outbox.getNowMicros() - FIRST_REPORT_TIMEOUT_MICROS;
+            return duplicates.stream()
+                    .noneMatch(other -> isOnSchedule(other) || other.leaseMicros > minLeaseMicros);
+        }
         return duplicates.isEmpty()
                 || (isOnSchedule(attempt)
                         && duplicates.stream()
                                 .noneMatch(
                                         other ->
-                                                isOnSchedule(other)
+                                                !other.isLate
+                                                        && isOnSchedule(other)
                                                         && other.forecast.endMicros
                                                                 < attempt.forecast.endMicros));
     }
