@@ -81,6 +81,4 @@ The ideal time of 800 × 1 is that measured on 400 machines.
 
 - **The data-bound pipeline misses 220 s.** The best plan that I could fix by hand, two copies of everything and a checkpoint of stage 5, takes 292 s. One copy of its bytes costs 50 s on top
   of 150 s without faults, so that target needs fewer or cheaper bytes, not a better choice.
-- The forecast is about half of the true remaining time in the weighted pipeline's first half, which truncates exposures.
-- The source stage gets burst parity while the prior of one burst per job rests on a forecast of seconds.
-- `PiecePolicy` and `StoreCopyPolicy`, which judge single files of running tasks, still have formulas of their own.
+- [Copied bytes](copied-bytes.md) continues with the forecast, the prior of bursts, and pieces and store copies.
