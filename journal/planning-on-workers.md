@@ -24,6 +24,9 @@ again could give another jar. The oldest worker plans, so every leader finds the
 | Workers serve the files | Not built. They would need a public port and the tokens, and they vanish. |
 | **The leader relays ranges of 4 MiB, up to 4 GiB per result** | Built. It is the one exception to "no data passes through a coordinator". 32 handler threads bound its buffers to 128 MiB. |
 
+At first the ranges were only pinned by version, and a file that changed after the commit gave other rows without an error. The leader now checks each file's digest before its first range,
+which reads a file above 4 MiB twice. A check in the clients would read it once, but Python has no XXH3 without another dependency.
+
 ## Latency
 
 Measured with `benchmarks/measure_small_query.py --queries 12` on an idle machine with 32 AMD EPYC cores: two workers, three coordinators and the stand-in store. Medians of three alternating runs.

@@ -1,5 +1,6 @@
 package io.spotline.coordinator;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static io.spotline.coordinator.TestGroup.parseReply;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +23,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader's side of submissions without a graph, with scripted planners. */
 class PlanningTest extends SingleMemberFixture {
@@ -123,29 +127,53 @@ class PlanningTest extends SingleMemberFixture {
         }
     }
 
+    /** Returns the id of a SELECT's job, which has two tasks. */
+    private String submitQuery(ScriptedWorker worker) throws Exception {
+        SubmitRequest planned = group.createRequest("unused").build();
+        Path jar =
+                StorageUris.getPath(group.getStoreUri())
+                        .resolve("jars/0/" + planned.getJarSha256() + ".jar");
+        Future<HttpResponse<String>> submission = startSubmission(createQuery());
+        worker.replyToPlanningOrder(
+                PlanningReply.newBuilder()
+                        .setGraph(planned.getGraph())
+                        .setClassName(planned.getClassName())
+                        .setJar(ByteString.copyFrom(Files.readAllBytes(jar)))
+                        .setExplanation(
+                                QueryExplanation.newBuilder()
+                                        .addResultColumns(ResultColumn.newBuilder().setName("a"))));
+        return parseReply(submission.get(), JobReport.newBuilder()).getJobId();
+    }
+
+    /** The offset 0 gives a whole file, and the offset 1 only a part of it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void relaysNoByteOfACorruptFile(int offset) throws Exception {
+        try (ScriptedWorker worker = connectPlanner(1, 0)) {
+            String jobId = submitQuery(worker);
+            worker.completeTasks(2);
+            Path result = StorageUris.getPath(group.waitForJobEnd(jobId).getOutputUri());
+            try (Stream<Path> files = Files.walk(result)) {
+                Path part =
+                        files.filter(file -> file.toString().contains("part-00001"))
+                                .collect(onlyElement());
+                assertThat(part.toFile().setWritable(true)).isTrue();
+                Files.writeString(part, "7\n");
+            }
+
+            String path = "/v1/jobs/" + jobId + "/result/%d?offset=" + offset;
+            assertThat(group.callLeader("GET", path.formatted(0)).body())
+                    .isEqualTo("0\n".substring(offset));
+            assertError(
+                    group.callLeader("GET", path.formatted(1)), "invalid_request", "is corrupt");
+        }
+    }
+
     @Test
     void deletesAResultADayAfterItsJob() throws Exception {
-        SubmitRequest planned = group.createRequest("unused").build();
-        Path store = StorageUris.getPath(group.getStoreUri());
         Path result;
         try (ScriptedWorker worker = connectPlanner(1, 0)) {
-            Future<HttpResponse<String>> submission = startSubmission(createQuery());
-            worker.replyToPlanningOrder(
-                    PlanningReply.newBuilder()
-                            .setGraph(planned.getGraph())
-                            .setClassName(planned.getClassName())
-                            .setJar(
-                                    ByteString.copyFrom(
-                                            Files.readAllBytes(
-                                                    store.resolve(
-                                                            "jars/0/"
-                                                                    + planned.getJarSha256()
-                                                                    + ".jar"))))
-                            .setExplanation(
-                                    QueryExplanation.newBuilder()
-                                            .addResultColumns(
-                                                    ResultColumn.newBuilder().setName("a"))));
-            String jobId = parseReply(submission.get(), JobReport.newBuilder()).getJobId();
+            String jobId = submitQuery(worker);
             String path = "/v1/jobs/" + jobId + "/result";
             assertError(group.callLeader("GET", path), "invalid_request", "its state is");
             assertError(group.callLeader("DELETE", path), "invalid_request", "its state is");

@@ -2,7 +2,6 @@ package io.spotline.coordinator.catalog;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.io.ByteStreams;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.RequestRefusedException;
@@ -14,12 +13,11 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.QueryResult;
 import io.spotline.storage.manifest.OutputManifest;
-import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.output.OutputReader;
+import io.spotline.storage.output.VerifiedFile;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +36,7 @@ public final class QueryResults {
     private static final int MAX_CACHED_RESULT_COUNT = 32;
 
     private final ObjectStore store;
-    private final Cache<String, List<ObjectInfo>> filesByOutputUri =
+    private final Cache<String, List<VerifiedFile>> filesByOutputUri =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RESULT_COUNT).build();
 
     public QueryResults(ObjectStore store) {
@@ -48,28 +46,26 @@ public final class QueryResults {
     public QueryResult describeResult(JobMetadata job, JobReport report) throws IOException {
         filesByOutputUri.invalidate(report.getOutputUri());
         return job.getSubmission().getJobSubmitted().getQueryResult().toBuilder()
-                .addAllFileLengths(pinFiles(job, report).stream().map(ObjectInfo::length).toList())
+                .addAllFileLengths(
+                        pinFiles(job, report).stream().map(VerifiedFile::getLength).toList())
                 .build();
     }
 
     public byte[] readRange(JobMetadata job, JobReport report, int fileIndex, long offset)
             throws IOException {
-        List<ObjectInfo> files = pinFiles(job, report);
+        List<VerifiedFile> files = pinFiles(job, report);
         if (fileIndex >= files.size()) {
             throw ErrorCode.NOT_FOUND.createException(
                     "file_index=%d, but the result has %d files"
                             .formatted(fileIndex, files.size()));
         }
-        ObjectInfo file = files.get(fileIndex);
-        if (offset > file.length()) {
+        VerifiedFile file = files.get(fileIndex);
+        if (offset > file.getLength()) {
             throw ErrorCode.INVALID_REQUEST.createException(
-                    "offset=%d exceeds the file's length of %d".formatted(offset, file.length()));
+                    "offset=%d exceeds the file's length of %d"
+                            .formatted(offset, file.getLength()));
         }
-        byte[] range = new byte[(int) Math.min(RANGE_BYTES, file.length() - offset)];
-        try (InputStream input = store.openRange(file, offset, offset + range.length)) {
-            ByteStreams.readFully(input, range);
-        }
-        return range;
+        return file.readRange(offset, (int) Math.min(RANGE_BYTES, file.getLength() - offset));
     }
 
     /** Deleting twice succeeds. */
@@ -79,10 +75,10 @@ public final class QueryResults {
         filesByOutputUri.invalidate(report.getOutputUri());
     }
 
-    private List<ObjectInfo> pinFiles(JobMetadata job, JobReport report) throws IOException {
+    private List<VerifiedFile> pinFiles(JobMetadata job, JobReport report) throws IOException {
         checkState(job, report, report.getState().equals(JobStates.COMPLETED));
         String outputUri = report.getOutputUri();
-        List<ObjectInfo> files = filesByOutputUri.getIfPresent(outputUri);
+        List<VerifiedFile> files = filesByOutputUri.getIfPresent(outputUri);
         if (files != null) {
             return files;
         }
@@ -94,7 +90,7 @@ public final class QueryResults {
                         "the result has %d bytes, which exceeds the limit of %d; write it with COPY"
                                 .formatted(manifest.sumLengths(), MAX_RESULT_BYTES));
             }
-            files = List.copyOf(reader.pinFiles(outputUri, manifest).values());
+            files = reader.openFiles(outputUri, manifest);
         } catch (ObjectNotFoundException _) {
             throw ErrorCode.NOT_FOUND.createException(
                     "the result of job " + report.getJobId() + " has been deleted");

@@ -99,9 +99,22 @@ public final class OutputReader {
         return pinFiles(outputUri, manifest).values().stream().map(ObjectInfo::uri).toList();
     }
 
-    /** Returns the objects of all files, by path and in order. */
-    public Map<String, ObjectInfo> pinFiles(String outputUri, OutputManifest manifest)
+    /** Returns the files of {@code manifest} in order, after checking that they exist. */
+    public List<VerifiedFile> openFiles(String outputUri, OutputManifest manifest)
             throws IOException {
+        Map<String, ObjectInfo> objectsByPath = pinFiles(outputUri, manifest);
+        return manifest.files().stream()
+                .map(
+                        file ->
+                                new VerifiedFile(
+                                        store,
+                                        Objects.requireNonNull(objectsByPath.get(file.path())),
+                                        file))
+                .toList();
+    }
+
+    /** Returns the objects of all files, by path and in order. */
+    Map<String, ObjectInfo> pinFiles(String outputUri, OutputManifest manifest) throws IOException {
         return new ListedOutput(store, outputUri, manifest).pinFiles();
     }
 
@@ -127,6 +140,12 @@ public final class OutputReader {
         try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
             digest = copyAndDigest(object, entry, output);
         }
+        checkDigest(object, entry, digest);
+        LocalFiles.syncPath(file);
+    }
+
+    static void checkDigest(ObjectInfo object, OutputManifest.Entry entry, String digest)
+            throws StorageException {
         if (!digest.equals(entry.getDigest())) {
             throw new StorageException(
                     object.uri(),
@@ -138,6 +157,5 @@ public final class OutputReader {
                                     entry.getDigest()),
                     null);
         }
-        LocalFiles.syncPath(file);
     }
 }
