@@ -137,6 +137,8 @@ public final class DiskReclaimer {
                 && !stage.job.submission.getDefinition().getVerifyDeterminism()
                 && stage.branch == null
                 && !stage.plan.getIsNondeterministic()
+                // CommandRepeater reads a command's input again.
+                && stage.consumers.stream().noneMatch(StageRun::hasCommand)
                 && stage.results.computeMicros
                         <= MAX_DISPOSABLE_MICROS_PER_BYTE * stage.results.storedBytes;
     }

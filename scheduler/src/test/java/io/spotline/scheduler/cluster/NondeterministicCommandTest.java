@@ -39,7 +39,10 @@ class NondeterministicCommandTest {
     }
 
     private void finishCommand(long digest) {
-        Lease lease = listLeases(0).getFirst();
+        finishLease(listLeases(0).getFirst(), digest);
+    }
+
+    private void finishLease(Lease lease, long digest) {
         cluster.leases.remove(lease);
         TaskSucceeded.Builder result =
                 TaskSucceeded.newBuilder().setAttemptId(lease.task().getAttemptId());
@@ -126,6 +129,26 @@ class NondeterministicCommandTest {
 
         assertThat(cluster.findFailure().orElseThrow().getMessage())
                 .contains("nondeterministic function", OPTION);
+    }
+
+    @Test
+    void keepsACheapInputForTheRepetitionUnderThePolicyNone() {
+        cluster.graphEditor =
+                graph -> {
+                    graph.addStageIdentitiesBuilder();
+                    graph.addStageIdentitiesBuilder().setHasCommand(true);
+                    graph.addStageIdentitiesBuilder();
+                };
+        cluster.partitionBytes = 1_000_000;
+        cluster.addWorker(1, 2);
+        cluster.submitChain(3, 1, INPUT_KIND_NARROW, PolicyKind.NONE);
+        cluster.finishStagesBefore(1);
+        finishLease(listLeases(1).getFirst(), 11);
+
+        cluster.advanceTime(3_000_000);
+        cluster.advanceTime(2_000_000);
+
+        assertThat(listLeases(1)).hasSize(1);
     }
 
     @ParameterizedTest
