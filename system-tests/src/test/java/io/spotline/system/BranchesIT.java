@@ -3,7 +3,6 @@ package io.spotline.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.cli.option.WaitOptions;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.execution.TaskFailedException;
@@ -30,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -393,13 +391,7 @@ class BranchesIT {
     }
 
     private static void recoverGroup(TestCluster cluster) throws Exception {
-        cluster.revokeWorkers();
-        cluster.processes.revokeProcesses(
-                IntStream.range(0, 3).mapToObj(LocalCluster::getCoordinatorName).toList());
-        cluster.processes.recoverGroup();
-        for (int index = 0; index < 3; index++) {
-            cluster.processes.startCoordinator(index);
-        }
+        cluster.recoverWithoutWorkers();
         cluster.startWorkers();
     }
 

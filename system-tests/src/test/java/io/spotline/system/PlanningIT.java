@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import io.spotline.cli.client.PlanningPendingException;
-import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.cli.sql.ClusterQuery;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
@@ -158,13 +157,7 @@ class PlanningIT {
                 .isEqualTo("a!\nb!\n");
 
         // A repetition needs no worker, and the decision log has what identifies it.
-        cluster.revokeWorkers();
-        cluster.processes.revokeProcesses(
-                IntStream.range(0, 3).mapToObj(LocalCluster::getCoordinatorName).toList());
-        cluster.processes.recoverGroup();
-        for (int index = 0; index < 3; index++) {
-            cluster.processes.startCoordinator(index);
-        }
+        cluster.recoverWithoutWorkers();
         assertThat(submitJob(request).getJobId()).isEqualTo(jobId);
         assertThatThrownBy(() -> submitJob(request.putArguments("other", "1")))
                 .hasMessageContaining("belongs to job " + jobId);

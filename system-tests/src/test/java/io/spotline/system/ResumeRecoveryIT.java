@@ -13,13 +13,15 @@ import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.WorkerStatus;
 import io.spotline.storage.object.ObjectInfo;
+import io.spotline.system.jobs.NumberBranchesJob;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retained data and resumed jobs outlive workers, leaders and whole groups. */
 class ResumeRecoveryIT {
@@ -31,13 +33,7 @@ class ResumeRecoveryIT {
             ResumeFixture fixture = new ResumeFixture(cluster, directory);
             JobReport failed = fixture.failJob(createOptions("lineage"));
             fixture.awaitSavedData(failed);
-            cluster.revokeWorkers();
-            cluster.processes.revokeProcesses(
-                    IntStream.range(0, 3).mapToObj(LocalCluster::getCoordinatorName).toList());
-            cluster.processes.recoverGroup();
-            for (int index = 0; index < 3; index++) {
-                cluster.processes.startCoordinator(index);
-            }
+            cluster.recoverWithoutWorkers();
             cluster.startWorkers();
             Path jar = fixture.buildFixedJar();
 
@@ -190,5 +186,21 @@ class ResumeRecoveryIT {
                 .containsExactlyElementsOf(ResumableJob.computeExpectedLines());
         assertThat(report.get("restored_partition_count").getAsInt()).isPositive();
         assertThat(report.get("rebuilt_partition_count").getAsInt()).isLessThan(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--cache=nightly", "--retain-completed"})
+    void refusesToKeepDataInATemporaryStore(String option) throws Exception {
+        Launcher.Result result =
+                new Launcher(directory)
+                        .runCommand(
+                                "run",
+                                TestFiles.createJobsJar(directory),
+                                NumberBranchesJob.class.getName(),
+                                "--output=output",
+                                option);
+
+        assertThat(result.exitCode()).isNotZero();
+        assertThat(result.errors()).contains("require --state-directory");
     }
 }

@@ -208,6 +208,17 @@ final class TestCluster implements AutoCloseable {
         processes.revokeProcesses(listWorkerNames());
     }
 
+    /** Kills all workers and coordinators, and starts a new group from the decision log. */
+    void recoverWithoutWorkers() throws Exception {
+        revokeWorkers();
+        processes.revokeProcesses(
+                IntStream.range(0, 3).mapToObj(LocalCluster::getCoordinatorName).toList());
+        processes.recoverGroup();
+        for (int index = 0; index < 3; index++) {
+            processes.startCoordinator(index);
+        }
+    }
+
     /** Kills the leader and {@code otherNames} together, and returns the leader's index. */
     int revokeLeader(List<String> otherNames) throws Exception {
         int leaderIndex = processes.findLeaderIndex(client);

@@ -80,10 +80,11 @@ final class TemporaryRun {
         if (stateDirectory == null) {
             JobOptions options = submission.request().getOptions();
             if (!options.getResumedJobId().isEmpty()
+                    || !options.getCacheName().isEmpty()
                     || options.getRetainsCompleted()
                     || options.getRetentionSeconds() > 0) {
                 throw new IllegalArgumentException(
-                        "--resume, --retain and --retain-completed require --state-directory");
+                        "--cache, --resume, --retain and --retain-completed require --state-directory");
             }
             submission = submission.withoutRetention();
             if (tracePath == null
