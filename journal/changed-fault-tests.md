@@ -204,3 +204,38 @@ An independent reviewer (a model), who wrote none of these changes, compared the
 | `InvariantChecker` | As strict for jobs without branches. With branches, it takes a task's inputs from the scheduler's own message. |
 | `RepeatedFleetLossTest`, `JobLeakIT`, `DecodeTest`, `ExportContract` | Stricter. One is no longer expected to fail, and the others have new cases or assertions. |
 | `GridTest`, `ShardSendingTest`, `StalledUploadTest`, `JarCacheTest` | As strict. Two cases of `GridTest` have longer tasks, so that the policy chooses parity. `SideFileCacheTest` has the deleted case of the jar cache. |
+
+## The changes after dd175781
+
+An independent reviewer (a model), who wrote none of these changes, compared the tests and the checker at 35a798fa with dd175781.
+
+| Test | Verdict |
+| --- | --- |
+| `EnvironmentIT` | It compares three BAM files instead of one, and has a cached job. But the job under faults also got the cache, whose entries can replace rebuilds. Repaired: that job has no cache. |
+| The checker's `RUN_TIMEOUT_SECONDS` | Weaker: it rose from 420 to 720 s for every seed, to wait for the collection of caches. Repaired: only seeds with branches get the longer time. |
+| The checker's `cleanup`, `failover`, `no_rollback` and `check_checkpoint_retention` | Stricter. They no longer omit uploads to caches, jobs with failing branches, or the edges of branches. An exclusion or a cache hit covers a stage only in jobs with branches. |
+| `RandomSchedule`, `RandomScheduleTest` | Stricter. Earlier seeds draw the same numbers and policies, and new seeds have the policy `none`. |
+| `LayoutChoiceTest` | The same assertions on another workload: its fleet has a burst in its history, because the prior of bursts is lower by design. It has no case for a fleet without any history. |
+| `TaskRunner` | As strict. Simulated attempts report their waits for a CPU, as real ones do. |
+| `NightlyPipelineIT` | Stricter, with a striped run under revocations. Its runs without a trace now have the policy `none`, like those of every other test of `run`. No system test kills a worker under that policy. |
+| `AttemptDividerTest` | As strict. Its clock is now set by the test, and one case is new. |
+| `BranchesIT`, `CommandIsolationTest`, `GridTest`, `GridBalanceTest`, `RebuildCascadeTest`, `RevocationEstimatorTest`, `ProtectionPolicyTest`, `StaticStateTest`, `StageEditTest` | Stricter: only new cases. |
+| `SubmissionTest`, `CommandsIT` | As strict. A request without a graph is now planned, so one sends an empty graph, and the other expects another error of the leader. |
+| `TestGroup`, `ScriptedWorker`, `TracerTest`, `EntrySelectionTest` | As strict. They follow new signatures, with the same defaults. |
+| `InliningLimitsTest` | Deleted with its class. |
+
+These four had lost lines since 3ec2dd6c, and had no verdict:
+
+| File | Verdict |
+| --- | --- |
+| `FrozenCluster` | The removed lines moved into `editSubmissions`, which pins the same ETags. It also marks the named jobs as upgraded, so that they continue from their records. That bypasses the upgrade's decision to restart them, as the section on 0.5.0 says of `FrozenReleaseIT`. |
+| `TestCluster`, of the system tests and of the worker | As strict. The configuration and the submission were extracted with the same defaults, and the worker's gained `shareJar`. |
+| `SequencingPipelineIT` | As strict. `S3Config.withEndpoint` keeps the same timeouts and part size. |
+| `GenerateFixtures` | As strict. It asserts nothing, generates the earlier releases' jobs as before, and adds those of 0.4.0. |
+
+The same review read the new product code. Each of these tests failed before its fix:
+
+| Defect | Test |
+| --- | --- |
+| The leader relayed a result file that was damaged after its commit. | `PlanningTest.relaysNoByteOfACorruptFile` |
+| The policy `none` deleted a command's input before the repetition that finds undeclared nondeterminism. | `NondeterministicCommandTest.keepsACheapInputForTheRepetitionUnderThePolicyNone` |

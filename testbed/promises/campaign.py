@@ -19,16 +19,21 @@ from promises.history import Json
 from promises.summary import format_result
 from promises.workload import Workload
 
-RUN_TIMEOUT_SECONDS = 420 + COLLECTION_TIMEOUT_SECONDS
+RUN_TIMEOUT_SECONDS = 420
 
 
-def run_in_namespaces(workload: Workload, directory: Path, arguments: list[str]) -> str:
+def run_in_namespaces(
+    workload: Workload, directory: Path, seed: int, arguments: list[str]
+) -> str:
     """Run the `record` command. Return its error output if it fails."""
     directory.mkdir(parents=True)
+    timeout_seconds = RUN_TIMEOUT_SECONDS
+    if get_configuration(seed).has_branches:
+        timeout_seconds += COLLECTION_TIMEOUT_SECONDS
     command = [
         "timeout",
         "--signal=KILL",
-        str(RUN_TIMEOUT_SECONDS),
+        str(timeout_seconds),
         "unshare",
         *(["--map-root-user"] if os.geteuid() else []),
         "--mount",
@@ -43,6 +48,7 @@ def run_in_namespaces(workload: Workload, directory: Path, arguments: list[str])
         f"--installation={workload.installation}",
         f"--workload={workload.directory}",
         f"--directory={directory}",
+        f"--seed={seed}",
         *arguments,
     ]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
@@ -64,7 +70,7 @@ def prepare_workload(workload: Workload, seeds: Sequence[int] = ()) -> None:
         if kind in workload.read_expected_files():
             continue
         if error := run_in_namespaces(
-            workload, workload.directory / "baseline", [f"--seed={seed}", "--faults="]
+            workload, workload.directory / "baseline", seed, ["--faults="]
         ):
             raise RuntimeError(f"the failure-free run failed: {error}")
         shutil.rmtree(workload.directory / "baseline")
@@ -82,9 +88,7 @@ def run_seeds(
 
     def run_seed(seed: int) -> Json:
         run_directory = directory / f"seed-{seed}"
-        if error := run_in_namespaces(
-            workload, run_directory, [f"--seed={seed}", *arguments]
-        ):
+        if error := run_in_namespaces(workload, run_directory, seed, arguments):
             result: Json = {
                 "seed": seed,
                 "violations": {"incomplete_run": [error]},

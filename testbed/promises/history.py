@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import Any, TypeVar, get_args
 
 Json = dict[str, Any]
-# Starts the key of a job that runs after all faults and other jobs.
 CACHE_PREFIX = "cluster/state/caches/"
+# Starts the key of a job that runs after all faults and other jobs.
 FAULT_FREE_KEY_PREFIX = "fault-free-"
 # A job's key follows this prefix in the destination of its export.
 EXPORT_PREFIX = "output/exports/"

@@ -237,7 +237,10 @@ class EnvironmentIT {
                 SequencingPipeline.class.getName(),
                 arguments,
                 BUCKET_URI + "/" + outputName,
-                JobOptions.newBuilder().setCacheName("nightly").build());
+                // Cache entries would spare the job under faults its rebuilds.
+                JobOptions.newBuilder()
+                        .setCacheName(outputName.equals("dated") ? "" : "nightly")
+                        .build());
     }
 
     private static JobReport awaitEnd(ApiClient client, JobReport submitted, String expectedState)
