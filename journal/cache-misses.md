@@ -41,6 +41,14 @@ The launcher now forces it. Neither of two further runs had the call.
 Not timed alone: offsets from a common length, no estimator or copier call for types of a fixed size, and specialization by the records so far instead of a forecast.
 The forecast had specialized a stage of 12.5M rows when a task with a low index ran late.
 
+## On a quiet machine
+
+35a798fa against 0.4.0, three alternating runs with a new seed. The second job of the pipeline took 388 against 554 CPU-seconds (0.70; a single run before these changes gave 0.71).
+Scattering, sorting and lookups fell from 62 to 53 of about 400, which is **within the spread of the baseline** (531 to 583). The first job on 8 × 3 was 1.24 times as fast; the earlier 1.32 was one run.
+
+Before these changes (dd175781, second job, medians of three), only `iterative` was slower than 0.4.0, with 3.37 against 3.14 s; it now takes 2.93 against 3.09.
+Not rerun against 0.4.0 since then: `multi-join` (1.41 against 1.42), `iterative-join` (4.35 against 4.96) and `sort` (3.18 against 3.58).
+
 ## What failed
 
 | Attempt | Result |
@@ -63,6 +71,8 @@ The forecast had specialized a stage of 12.5M rows when a task with a low index 
 
 ## Open
 
+- The goal of 0.65 needs 28 CPU-seconds less. No engine method has over 4% of the profile, and no remaining idea is estimated above 2%.
+- A stage of one empty task takes 8 to 13 ms on the quiet machine, and DuckDB's whole round of `iterative` 17.
 - The combiner takes 80 ns per row of `iterative-join`, a quarter of the job, since each accumulator is an object in a cache line of its own. Encoded accumulators would be dense,
   but would run a record's constructor once more per merge, which job code can observe.
 - XXH3 takes 1.7% of the pipeline at 4.6 GB/s. Two CRCs would be five times as fast, but change every digest.

@@ -87,3 +87,19 @@ comparison, and was not tried.
 Spark's `checkpoints` mode finished in none of the 12 runs, although it is the better mode with an unthrottled store. At 78 MB/s, all
 six runs were stopped while computing `placed_pairs`. The stop factor was lowered to 3.3 at Spotline's time scale to shorten the
 measurement.
+
+The last figures of `compare_faults.py`, time-scaled and from before release 0.4.0: the nightly pipeline on 24 × 1, with three trace seeds and no revocation history. Spark gets its better
+mode, and never loses its driver. `>` marks runs that were stopped.
+
+| Time scale S, from the speed of | Trace | Spotline, seconds | Spark 4.3, seconds |
+| --- | --- | --- | --- |
+| 101, Spark | `peak` | 41.0, 29.4, 30.4 | >164, >118, >122 |
+| 101, Spark | `crash` | 34.1, 31.7, 33.9 | >136, >127, >135 |
+| 448, Spotline | `peak` | 35.8, 35.6, 37.2 | >118, >117, >123 |
+| 448, Spotline | `crash` | 47.8, 41.0, 43.7 | 133, 135, 142 |
+
+At S = 101, Spotline ends before the bursts. At S = 448, the trace ends after 64 s, so Spark runs half of its time without faults.
+
+## The suite before release 0.4.0
+
+On 8 × 3, Spotline had 7.7 times Spark's speed on `small-files`, 4.0 on `aggregation`, 2.1 on `sort`, 3.7 on `skewed-join` and 4.6 on `iterative`.

@@ -37,3 +37,5 @@ shuffle of Parquet per key takes 1.0 instead of 1.7 CPU-seconds.
 - parquet-column takes about 40 ns per value for its dictionaries and statistics, a third of the job. A batch encoder would close the gap to DuckDB, but changes the files' bytes.
 - Files per key sort all records, and so store them twice. Sorting by task first would remove one pass, and needs a new plan.
 - `pipe` starts a traced shell and four threads for each of its 112 tasks here. The rest is 5 ns per byte, which no real tool notices.
+- Each `pipe` task then waits 200 ms in its slot for the [signal sentinel](bugs/signalled-command-exits-with-zero.md): 21 of 30 slot-seconds for 388 MB through `cut` (measured, wall-clock profile).
+  The wait guards against truncated output, so it can move out of the slot, but not go away.
