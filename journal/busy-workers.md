@@ -69,7 +69,7 @@ Each mean has a standard error of about 10 s. Neither offsets nor backups explai
 Real processes could not decide it. With 16 emulated workers, 4 million pairs, links of 50 MB/s and S = 200, at a load average of 100 to 170, one seed took 44 s at 82e39c56, 49 s at dd175781 and 50 s
 with the new rule, with 17, 28 and 14 splits. Another took 38 s and 46 s on the first two. The outputs were equal.
 
-The target of 220 s is out of reach of scheduling. The night without faults takes 147 s, rebuilds after the burst and the waits for them about 85 s, and the CPU time of copies most of the rest.
+In the simulator, scheduling alone does not reach 220 s. The night without faults takes 147 s, rebuilds after the burst and the waits for them about 85 s, and the CPU time of copies most of the rest.
 
 ## The end of a stage
 
@@ -88,9 +88,37 @@ Without faults, stage 12 waited 10.6 s for its first inputs on 484 machines, wit
 and the policy striped a stage only if its readers were all of one kind. So each worker opened and accepted 483 connections. Under `crash` that stage had three whole copies, and both bursts lost it.
 The simulator's profile was older than the narrow reader, and hid this. With a grid, the simulated fetches of the job fall from 16.9 to 9.4 s without faults.
 
+## On machines
+
+Measured and time-scaled, one run each, with the other changes of this release, so none is a gain by itself.
+
+| Run | Wall | Fetch | Tails | Of which fetching |
+| --- | --- | --- | --- | --- |
+| Weighted, 484 workers, `crash`, dd175781 | 570 s | 72 | 77 | 37 |
+| The same night at d23f8390 | 475 s | 42 | 69 | 18 |
+| 144 GB, 100 workers, `peak`, c4d7de55 | 340 s | 67 | 64 | 28 |
+| Another seed at 35a798fa | 246 s | 42 | 25 | |
+
+## Late attempts
+
+In the night of 475 s, one slow machine held stage 12 for 14 s and stage 20 for 9 s, and one stalled fetch held stage 4 for 6 s. The attempts on that machine were always about to end. They were split
+every few seconds or more often, which counted as relief and would have cancelled a duplicate. The timeout of a straggler was 18 s or more.
+
+**Once at most an eighth of the slots have had work for as long as a repetition takes, an attempt gets a duplicate** (`TailRule`). The duplicate is split, and the original continues beside its parts.
+The reverted [takeover](tails.md#open) cancelled the original instead, which can lose a long record that is nearly done.
+
+| Evidence | Result |
+| --- | --- |
+| The traces of both nights on 484 machines, if each such period had ended after 2 s | 20 and 25 s less (computed); nothing without faults |
+| Simulated `steady` on 484 workers, 3 seeds, without and with the rule | 351.7 and 349.5 s |
+| The same with `--speed-ratio 5` | 374.8 and 375.7 s |
+| The same with 6 slow workers and 3 with broken links | 356.0 and 356.1 s |
+
+So the simulator shows no gain. It quarantines its slow machines at once, and has few tails above 3 s. The rule rests on the measured traces, and had not run on machines when this was written.
+
 ## Not built
 
-The figures are from the 484 machines without faults, 316 s in all.
+These figures are from the 484 machines without faults, 316 s in all.
 
 | Idea | Bound of its gain |
 | --- | --- |
