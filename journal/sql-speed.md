@@ -16,6 +16,12 @@ The engines alternate per query. DuckDB and Spark were slower than the time limi
 
 All rows were DuckDB's. Each query also ran as a command between the requests, but those times were not kept.
 
+| TPC-DS at 2, at 59c5aa98 | Job | Request | DuckDB | Spark | Request ÷ DuckDB | Spark ÷ request |
+| --- | --- | --- | --- | --- | --- | --- |
+| All 103 texts, one round without a warm-up | 0.415 s | 0.726 s | 0.087 s | 1.909 s | 8.3; worst 36 (Q2) | 2.6; below 1 for Q1 (0.71), the cluster's first job, and Q60 (0.97) |
+
+All rows were DuckDB's. At this scale, the 0.3 s before a job alone are 3.6 times DuckDB's time.
+
 | Other cases | Spotline | Spark with bins |
 | --- | --- | --- |
 | 100 million sorted reads: warm-up, round 1 (jobs) | 3.00, 2.96 s | 7.33, 10.32 s |
