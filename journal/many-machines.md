@@ -106,3 +106,18 @@ Commit d23f8390, 145 core-hours: 475 s instead of 570 s, with the same digest. [
 
 The rule for splits has changed, and the simulator is up to twice too optimistic for this pipeline. Its 144 GB fit no single machine, so this needs 100 workers under `peak`, with a new seed.
 The same machines repeat the weighted pipeline, whose protection and workers have changed.
+
+Commit 35a798fa, measured and time-scaled, one run each: 42 core-hours. The seeds were 30102 for `peak` and 30101 for `crash`, and all digests equal the earlier ones.
+
+| Run | Before | Wall time | ÷ ideal | Bill | Compute | Fetch | Output | Tails | Absent | Rebuilds and lost input | Copied |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 144 GB, `peak` | 340 s | **246 s** | | | 115 | 42 | 4 | 25 | 9 | 50 | 267 GB |
+| Weighted, no faults | 303 s | 285 s | 1.13 | | 252 | 18 | 5 | 9 | | | 3 GB |
+| Weighted, `crash` | 399 s | 383 s | **1.52** | **0.351** | 293 | 26 | 5 | 17 | 28 | 10 | 89 GB |
+
+The regression is gone, but other seeds and machines make the size of that gain uncertain. The weighted pipeline's gain equals that of its ideal time, so its ratio has not moved.
+
+## 8. What do 400 workers take on a night that nothing was tuned for?
+
+Seed 30001 has been used to find and to tune the changes. Three more have landed since: cheaper new workers, a correlated model of bursts, and races for attempts that the fleet waits for.
+The targets name 400 workers and an unused seed, and the bill needs this build's baseline.
