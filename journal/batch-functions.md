@@ -74,3 +74,13 @@ The first case takes about 40 CPU-seconds, against a limit of 3.6 (one profile, 
 
 No part dominates. The engine's operators take rows, so only columnar stages, from the scan to the aggregate, would approach the limit.
 Small inputs pay for each job's new interpreter, 0.5 s, and 0.7 s more with tracing; Spark keeps its processes between jobs. The Python package's `to_*` calls retain nothing, and are not traced.
+
+## Wrong answers that an independent tester (a model) found
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| A function that returned rows as dicts gave one row per character. | pyarrow takes any iterable as a column. | A string, bytes or a dict as a column is an error. |
+| An assignment to a variable of the program's own module did not reach that module's functions, and the reverse. | cloudpickle gives a module that it sends by value, and its functions, separate dictionaries. | Both refer to one empty module, which is then filled. |
+
+Importing the module's source on the worker was rejected, because it loses what the program has assigned before the submission.
+An import inside a function still loads a second copy from the side files. Registering the sent module in `sys.modules` would join them, but only where it was sent whole.

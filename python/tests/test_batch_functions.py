@@ -1,5 +1,6 @@
 import datetime
 import decimal
+import importlib
 import os
 import subprocess
 import sys
@@ -49,6 +50,35 @@ def test_closure_travels_with_its_values_and_local_modules(
         1999996,
         1999994,
     ]
+
+
+def test_own_module_and_its_functions_share_their_variables(
+    session: spotline.Session, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "gene_panel.py").write_text("""
+import functools
+GENE_COUNT = MIN_QUALITY = OFFSET = 0
+def load_genes():
+    global GENE_COUNT
+    GENE_COUNT = 7
+def get_min_quality(): return MIN_QUALITY + OFFSET
+@functools.cache
+def sum_integers(count): return count and count + sum_integers(count - 1)
+""")
+    monkeypatch.syspath_prepend(tmp_path)
+    panel: Any = importlib.import_module("gene_panel")
+    panel.OFFSET = 100
+    get_min_quality = panel.get_min_quality
+
+    class Model:
+        def __init__(self) -> None:
+            panel.load_genes()
+            panel.MIN_QUALITY = 30
+
+        def __call__(self, _: pyarrow.RecordBatch) -> dict[str, Any]:
+            return {"n": [panel.GENE_COUNT, get_min_quality(), panel.sum_integers(4)]}
+
+    assert list_numbers(create_numbers(session), Model) == [7, 130, 10]
 
 
 def test_class_loads_a_side_file_once_and_keeps_no_state(

@@ -1,7 +1,9 @@
 """Python functions as calls of SQL's map_batches."""
 
 import base64
+import functools
 import io
+import operator
 import os
 import site
 import sys
@@ -126,31 +128,81 @@ def _list_own_modules() -> list[types.ModuleType]:
     ]
 
 
-class _ReproduciblePickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """Omits the random id of each class, which would prevent the reuse of results."""
+class _Call:
+    """Is loaded as the result of a call, which runs once for all references to this object."""
+
+    def __init__(self, function: Any, *arguments: object, state: object = None) -> None:
+        self._reduction = (function, arguments, state)
+
+    def __reduce__(self) -> Any:
+        return self._reduction
+
+
+class _FunctionPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Gives equal programs equal bytes, and each own module one namespace with its functions."""
+
+    def __init__(self, file: io.BytesIO, own_modules: list[types.ModuleType]) -> None:
+        super().__init__(file)
+        self._empty_modules = {
+            id(vars(module)): _Call(
+                types.ModuleType,
+                module.__name__,
+                state={
+                    name: vars(module)[name]
+                    for name in ("__package__", "__path__", "__file__")
+                    if name in vars(module)
+                },
+            )
+            for module in own_modules
+        }
 
     def reducer_override(self, value: object) -> Any:
+        if type(value) is types.ModuleType and id(vars(value)) in self._empty_modules:
+            attributes = vars(value).copy()
+            attributes.pop("__builtins__", None)
+            module = self._empty_modules[id(vars(value))]
+            return operator.getitem, ([module], 0), attributes
+        if isinstance(value, functools._lru_cache_wrapper):
+            return self._reduce_cached_function(value)
         reduction = super().reducer_override(value)
-        if isinstance(value, type) and isinstance(reduction, tuple):
-            create, arguments, *state = reduction
+        if not isinstance(reduction, tuple):
+            return reduction
+        create, arguments, *state = reduction
+        if isinstance(value, type):
+            # The random id of a class would prevent the reuse of results.
             if create.__name__ in ("_make_skeleton_class", "_make_skeleton_enum"):
-                return create, (*arguments[:-2], None, arguments[-1]), *state
-        return reduction
+                arguments = (*arguments[:-2], None, arguments[-1])
+        elif isinstance(value, types.FunctionType) and (
+            id(value.__globals__) in self._empty_modules
+        ):
+            # With cloudpickle's own globals, an assignment to the module would miss the function.
+            namespace = _Call(vars, self._empty_modules[id(value.__globals__)])
+            arguments = (arguments[0], namespace, *arguments[2:])
+        return create, arguments, *state
+
+    def _reduce_cached_function(self, value: Any) -> Any:
+        """By default it is loaded by name, which only an installed module has on a worker."""
+        if value.__module__ not in {
+            "__main__",
+            *cloudpickle.list_registry_pickle_by_value(),
+        }:
+            return NotImplemented
+        decorator = _Call(functools.lru_cache, *value.cache_parameters().values())
+        return operator.methodcaller("__call__", value.__wrapped__), (decorator,)
 
 
 def _serialize_function(function: BatchFunction) -> str:
     buffer = io.BytesIO()
     with _REGISTRY_LOCK:
         registered_names = cloudpickle.list_registry_pickle_by_value()
+        own_modules = _list_own_modules()
         modules = [
-            module
-            for module in _list_own_modules()
-            if module.__name__ not in registered_names
+            module for module in own_modules if module.__name__ not in registered_names
         ]
         for module in modules:
             cloudpickle.register_pickle_by_value(module)
         try:
-            _ReproduciblePickler(buffer).dump(function)
+            _FunctionPickler(buffer, own_modules).dump(function)
         except Exception as error:
             raise TypeError(
                 f"cannot serialize {function!r} with the values that it uses: {error}; "
