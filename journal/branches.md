@@ -155,6 +155,17 @@ Each change by itself, with 28 samples on `4x3` on an idle machine, 95ed5501 and
 0.6 s pays a shell, a tracer and four threads. Only a plan that keeps the reads in the tools' files would avoid the passes, and it would have no shuffle.
 With 2 samples of 500,000 pairs and batches of 62,500, the worker's JVM used 80 CPU-s, warm-up included, beside 598 in the tools: 13%, against 37% above (measured on a loaded machine).
 
+After the changes, one run each. The last two ran at the same time on separate cores, while the host withheld a tenth of their time; both benchmarks were stopped before their later cases.
+
+| Case | Result | Target |
+| --- | --- | --- |
+| 100 samples of 50,000 pairs, `8x3`, at 33a45895, beside other work on the remaining 8 cores | 95.1 s = **1.53** times the tools' 1,489 CPU-s ÷ 24; the workers' JVMs used 485 CPU-s | 1.10 |
+| The same under `crash` (time-scaled, S = 95; 16 revocations), with equal files | 124.0 s = **2.00**, against 1.88 before at S = 64. The cause of the rise was not examined. | 1.30 |
+| 12 samples of 500,000 pairs, batches of 62,500, regions of 500,000, `6x3`, at 4afcbed8 | 314 s = **1.36** times the tools' 4,161 CPU-s ÷ 18; the workers' JVMs used 713 CPU-s | 1.10 |
+| Second night, 100 samples of 50,000 pairs, `4x3`, at 4afcbed8 | 476.7 s of 3,981 s per-sample compute time: 12.0%, and 10.8% without the 48.5 s of the unchanged night's spot check | 12% |
+
+The second night meets its target because these samples are larger than the 20,000 pairs of the earlier 13.2%, so a new JVM's warm-up weighs less.
+
 ### 100,000 hits
 
 The first such job that ran to its end failed: one task gathered all branches, opened a spill file for each, and reached the limit of 20,000 descriptors. A gathering task now has at most 256 inputs.
@@ -168,7 +179,9 @@ The first such job that ran to its end failed: one task gathered all branches, o
 | Two restores per worker at a time | 16 for files below 256 KiB |
 
 The gains were not measured one by one. Before them the submission took 245 s, of which about 100 were a repetition after a pause had ended the leader's term.
-After them, with right output and 3.6 GB resident in the leader, the first task started after 112 s at a load average of 220, and the job took another 136 s.
+After them, five such jobs completed with the right output at 33a45895, on 8 cores with the store on tmpfs, and with at most 3.6 GB resident in the leader. Their first tasks started after
+**71, 76, 77, 83 and 112 s**, at load averages of 33, 55, 79, 186 and 220 on 32 cores, against a target of 60 s. They ended 40 to 136 s later. No run had an idle machine.
+The client still uses 58 to 68 CPU-s, and its first definition of the branches has one thread. Planning those concurrently, or computing the identities in that pass, has not been tried.
 
 ## Open
 
