@@ -114,7 +114,7 @@ The reverted [takeover](tails.md#open) cancelled the original instead, which can
 | The same with `--speed-ratio 5` | 374.8 and 375.7 s |
 | The same with 6 slow workers and 3 with broken links | 356.0 and 356.1 s |
 
-So the simulator shows no gain. It quarantines its slow machines at once, and has few tails above 3 s. The rule rests on the measured traces, and had not run on machines when this was written.
+So the simulator shows no gain. It quarantines its slow machines at once, and has few tails above 3 s. The rule rests on the measured traces, and one [run on 400 machines](where-the-time-goes.md) with it still had tails of up to 6 s.
 
 ## Not built
 

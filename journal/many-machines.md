@@ -121,3 +121,5 @@ The regression is gone, but other seeds and machines make the size of that gain 
 
 Seed 30001 has been used to find and to tune the changes. Three more have landed since: cheaper new workers, a correlated model of bursts, and races for attempts that the fleet waits for.
 The targets name 400 workers and an unused seed, and the bill needs this build's baseline.
+
+Commit 9c1b603f, 154 core-hours: 314 s without faults (1.25), and 436 s under `crash` (1.73, bill 0.360), with equal digests. [The table](where-the-time-goes.md#with-all-changes-on-400-workers-and-an-unused-seed-9c1b603f) has the causes.

@@ -35,7 +35,7 @@ The last column counts why the last tenth of the machines were last, by their la
 
 The *ideal time* of the manual is the slots' busy time without faults, 267 s. It includes the traffic, compilation and steal that share a busy slot's core.
 
-## Before this round's last changes (dd175781)
+## The first run (dd175781)
 
 | Night | Wall time | ÷ limit | ÷ ideal | Bill | Copied | An attempt's fetch: median, slowest 1% |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -100,3 +100,84 @@ A fault of the first sampler counted some threads twice, in 0.3% of the samples;
 - **The long tail grows to 1 to 8 s per stage,** and idle machines without a task cost 74 s. When a relay is replaced, all holders push to its successor at once, 300 MB in 6 to 10 s.
   That worker then answers small requests after seconds, and its own task gets a tenth of its core. Three quarters of the slow requests outside the bursts involve such a worker.
 - **The disks are no cause:** under 0.1% of the time.
+
+## After striping stage 5 and spreading the repairs (d23f8390)
+
+The same night on 484 other machines took **475 s: 1.79 times the limit,** for a bill of 0.388 against the earlier baseline. It copied 385 GB, rebuilt 10 partitions instead of 2,805, and gave the same output.
+The median fetch took 0.12 s, and the slowest 1% 5.3 s. The changes were tuned on this night, and stage 12 now ends before the second burst. [Busy workers](busy-workers.md) and [copied bytes](copied-bytes.md) have each change.
+
+| Stage | Start | Half | 90% | Last | tasks | sending | JVM | other CPU | disk | steal | input | store | no task | absent | The last tenth |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 0 | 13.1 | 14.1 | 16.4 | 16 | 15 | 16 | 4 | 0 | 4 | 41 | 0 | 2 | 1 | queued 41, fault 6, shared core 2; the last: queued |
+| 22 | 16 | 1.6 | 12.8 | 14.4 | 63 | 10 | 8 | 4 | 0 | 5 | 3 | 0 | 5 | 2 | fault 24, queued 3, merge or upload 2; the last: fault |
+| 4 | 17 | 23.2 | 23.8 | 30.1 | 60 | 14 | 7 | 4 | 0 | 6 | 2 | 0 | 5 | 2 | fault 30, shared core 13, input 3; the last: fault |
+| 5 | 47 | 21.8 | 22.1 | 23.6 | 59 | 15 | 5 | 4 | 0 | 7 | 3 | 0 | 5 | 2 | fault 17, queued 17, shared core 11; the last: shared core |
+| 7 | 70 | 18.8 | 19.1 | 20.0 | 66 | 13 | 3 | 3 | 0 | 7 | 2 | 0 | 6 | 1 | more work 12, input 10, shared core 10; the last: shared core |
+| 8 | 90 | 38.8 | 40.0 | 42.4 | 68 | 13 | 3 | 3 | 0 | 7 | 1 | 0 | 3 | 2 | fault 29, shared core 19, slower machine 1; the last: shared core |
+| 12 | 133 | 72.8 | 74.9 | 87.8 | 39 | 18 | 8 | 6 | 0 | 9 | 1 | 0 | 4 | 15 | fault 46, input 2, shared core 1; the last: fault |
+| 13 | 220 | 63.9 | 64.5 | 66.0 | 48 | 14 | 6 | 5 | 0 | 7 | 1 | 0 | 2 | 17 | more work 18, fault 15, shared core 11; the last: more work |
+| 14 | 220 | 1.8 | 9.6 | 15.1 | 58 | 15 | 7 | 4 | 0 | 8 | 1 | 1 | 5 | 1 | queued 45, fault 4; the last: fault |
+| 16 | 237 | 41.9 | 47.9 | 50.8 | 42 | 14 | 6 | 6 | 0 | 8 | 0 | 0 | 1 | 22 | fault 27, shared core 8, more work 3; the last: fault |
+| 82 | 286 | 9.0 | 10.1 | 12.3 | 25 | 27 | 13 | 6 | 0 | 10 | 7 | 0 | 10 | 2 | fault 28, shared core 13, input 4; the last: fault |
+| 17 | 288 | 6.1 | 7.8 | 12.5 | 27 | 28 | 13 | 6 | 0 | 11 | 7 | 0 | 7 | 2 | input 26, queued 7, shared core 4; the last: slower machine |
+| 20 | 301 | 17.0 | 20.7 | 26.2 | 53 | 12 | 3 | 4 | 0 | 7 | 4 | 0 | 16 | 1 | input 41, fault 7, shared core 1; the last: input |
+| 59 | 301 | 168.9 | 169.1 | 170.6 | 59 | 10 | 3 | 4 | 0 | 6 | 4 | 1 | 13 | 1 | fault 34, more work 7, slower machine 3; the last: fault |
+| 26 | 327 | 30.5 | 31.1 | 32.3 | 73 | 9 | 2 | 3 | 0 | 6 | 2 | 0 | 3 | 1 | merge or upload 28, input 12, fault 4; the last: merge or upload |
+| 38 | 366 | 15.2 | 15.5 | 16.3 | 70 | 10 | 3 | 3 | 0 | 5 | 3 | 0 | 5 | 1 | more work 29, fault 8, shared core 5; the last: shared core |
+| 39 | 382 | 14.3 | 14.8 | 16.6 | 72 | 8 | 3 | 3 | 0 | 5 | 1 | 0 | 6 | 1 | fault 18, input 9, merge or upload 8; the last: slower machine |
+| 46 | 401 | 16.5 | 17.2 | 17.9 | 65 | 11 | 4 | 4 | 0 | 6 | 6 | 0 | 3 | 1 | fault 25, shared core 9, merge or upload 7; the last: queued |
+| 77 | 414 | 4.3 | 5.3 | 15.6 | 46 | 15 | 6 | 4 | 0 | 7 | 12 | 1 | 7 | 1 | merge or upload 21, queued 10, fault 6; the last: fault |
+| 47 | 419 | 14.5 | 14.8 | 15.1 | 71 | 9 | 3 | 4 | 0 | 6 | 2 | 0 | 4 | 1 | input 19, more work 13, shared core 10; the last: more work |
+| 55 | 437 | 15.4 | 15.7 | 16.2 | 68 | 10 | 3 | 4 | 0 | 6 | 4 | 0 | 4 | 1 | fault 35, more work 10, merge or upload 2; the last: fault |
+| 58 | 455 | 17.8 | 19.0 | 20.0 | 58 | 8 | 3 | 4 | 0 | 5 | 1 | 7 | 13 | 0 | merge or upload 23, fault 8; the last: fault |
+| Job | 0 |  |  | 475.3 | 49 | 13 | 5 | 4 | 0 | 7 | 4 | 1 | 11 | 6 |  |
+
+## With all changes, on 400 workers and an unused seed (9c1b603f)
+
+Tasks take 220 s on these machines, so the limits are 231 s and 260 s.
+
+| Night | Wall time | ÷ limit | ÷ ideal | Bill | Copied | An attempt's fetch: median, slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| No faults | 314 s | 1.36 | 1.25 | | 56 GB | 0.12 s, 9.2 s |
+| `crash`, seed 30401: 705 revocations | 436 s | 1.68 | **1.73** | **0.360** | 296 GB | 0.12 s, 6.2 s |
+
+| Stage | Start | Half | 90% | Last | tasks | sending | JVM | other CPU | disk | steal | input | store | no task | absent | The last tenth |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 0 | 13.2 | 14.4 | 17.2 | 13 | 13 | 17 | 4 | 0 | 4 | 43 | 0 | 4 | 1 | queued 39, fault 1; the last: queued |
+| 4 | 17 | 22.1 | 22.4 | 22.9 | 62 | 8 | 5 | 3 | 0 | 4 | 13 | 0 | 3 | 1 | more work 16, shared core 14, queued 11; the last: queued |
+| 5 | 40 | 18.3 | 18.5 | 20.0 | 67 | 11 | 3 | 3 | 0 | 6 | 3 | 0 | 6 | 1 | shared core 15, queued 9, more work 7; the last: fault |
+| 7 | 60 | 17.7 | 18.1 | 19.4 | 70 | 12 | 2 | 3 | 0 | 6 | 1 | 1 | 4 | 1 | more work 21, fault 10, queued 5; the last: fault |
+| 8 | 80 | 36.2 | 36.5 | 40.2 | 72 | 11 | 3 | 3 | 0 | 6 | 1 | 0 | 3 | 1 | shared core 16, fault 15, input 7; the last: shared core |
+| 12 | 120 | 37.3 | 37.8 | 38.6 | 69 | 11 | 3 | 3 | 0 | 6 | 5 | 0 | 2 | 1 | more work 18, fault 9, shared core 6; the last: more work |
+| 13 | 159 | 60.6 | 68.2 | 74.5 | 38 | 17 | 6 | 5 | 0 | 8 | 5 | 0 | 4 | 16 | fault 20, queued 12, merge or upload 9; the last: fault |
+| 14 | 159 | 20.7 | 58.1 | 58.7 | 34 | 18 | 7 | 6 | 0 | 8 | 5 | 0 | 4 | 18 | input 39, fault 2; the last: input |
+| 16 | 219 | 18.4 | 20.7 | 22.9 | 70 | 11 | 5 | 3 | 0 | 6 | 1 | 0 | 2 | 1 | more work 19, shared core 16, fault 3; the last: slower machine |
+| 20 | 247 | 14.7 | 15.0 | 16.2 | 70 | 10 | 3 | 4 | 0 | 6 | 2 | 0 | 4 | 2 | fault 30, shared core 4, more work 3; the last: fault |
+| 59 | 247 | 180.3 | 180.4 | 182.3 | 55 | 10 | 4 | 4 | 0 | 6 | 3 | 1 | 9 | 7 | input 14, fault 10, more work 7; the last: fault |
+| 26 | 263 | 28.7 | 29.1 | 30.6 | 77 | 8 | 2 | 3 | 0 | 5 | 1 | 0 | 3 | 1 | merge or upload 24, fault 7, input 3; the last: merge or upload |
+| 38 | 313 | 24.7 | 25.0 | 25.7 | 46 | 12 | 9 | 5 | 0 | 6 | 1 | 0 | 2 | 18 | shared core 20, more work 9, input 3; the last: shared core |
+| 39 | 338 | 15.5 | 17.0 | 19.9 | 64 | 10 | 4 | 3 | 0 | 6 | 2 | 0 | 8 | 2 | fault 38, merge or upload 1, shared core 1; the last: fault |
+| 46 | 362 | 16.0 | 16.5 | 17.3 | 67 | 10 | 4 | 4 | 0 | 6 | 3 | 0 | 4 | 1 | input 19, fault 13, shared core 5; the last: shared core |
+| 47 | 379 | 13.7 | 13.9 | 15.3 | 73 | 8 | 3 | 3 | 0 | 6 | 1 | 0 | 5 | 1 | more work 17, input 13, queued 5; the last: more work |
+| 55 | 397 | 14.9 | 15.1 | 15.5 | 69 | 9 | 3 | 3 | 0 | 6 | 4 | 0 | 5 | 1 | more work 20, shared core 10, queued 4; the last: more work |
+| 58 | 415 | 17.7 | 20.0 | 20.4 | 43 | 9 | 3 | 4 | 0 | 6 | 2 | 15 | 18 | 0 | fault 14, merge or upload 13; the last: fault |
+| Job | 0 |  |  | 435.9 | 53 | 12 | 5 | 4 | 0 | 6 | 5 | 1 | 8 | 6 |  |
+
+**This is no better than the 1.22 and 1.71 of [an earlier build](many-machines.md#3-does-the-single-protection-model-hold-on-400-workers), although a third fewer bytes were copied.** The simulator had predicted 400 s.
+Seeds and machines differ, and each figure is one run. In the run without faults, two machines each had about 480 slow requests of 6 s, and two others were quarantined as slow, so a regression is neither shown nor excluded.
+
+## What stands in the way
+
+The last `crash` night is 176 s above its limit, and the target of 1.5 times the ideal needs 58 s of them.
+
+| Cause | Seconds above the limit | What is known |
+| --- | --- | --- |
+| Sending | 48 | A received packet costs 0.5 ms of a core here, half of it in the tunnel and the host. 296 GB were copied; the computed minimum is 224 GB. |
+| Steal and other CPU time | 44 | It is 19 s without faults, and follows the packets. |
+| Idle without a task | 35 | Long tails of 0.4 to 6 s in most stages, and chains of small stages |
+| Compilation and collection | 22 | Each machine starts 2.8 JVMs, and JDK 25 [caches no machine code](cold-workers.md). Time scaling makes this 26 times too large. |
+| Waiting for input or the store | 19 | The stage after the input alone waits 3 s. |
+| Repeated and cold tasks | 12 | 232 s of task threads instead of 220 s |
+
+The rows are rounded shares of the table above, so they add up to 180 s. None is a single fault any more: about half is the price of packets on one-core machines with tunnels.
+The next run should alternate two builds on the same machines and seed, since differences between runs exceed the remaining single gains.
