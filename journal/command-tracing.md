@@ -85,6 +85,9 @@ in the order untraced, traced, traced, untraced:
 
 The cost follows the host's load. Each stop wakes an idle virtual core twice, and 20 of them were idle.
 
+At 5accba7b, with cheaper supervision, 8 samples of 100,000 pairs ran on 8 × 3 of an otherwise idle VM. Four alternating pairs took 528, 466, 443 and 450 compute seconds untraced, and 515, 493, 453 and 465 traced.
+That is -2.5%, 5.8%, 2.3% and 3.3%, so **the goal of 2% is probably missed by about a point.** The first pair waited for its host. The traced runs also retain their data, whose cost was not separated.
+
 | Change, for that pipeline | Effect |
 | --- | --- |
 | One `lstat` per path and stop | The handler's time fell from 18 to between 10 and 15 ms. The guess that it dominated was wrong: without any decoding, 24 of 28 ms remain. |
