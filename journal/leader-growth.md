@@ -73,7 +73,7 @@ by a factor of three between alternating runs, so some pairs ran simultaneously 
   20 ms later while such a job runs. Smaller plans are evaluated at once, as before.
 - With that, the ratios of medians are 0.96 to 1.10. Single pairs reach 1.3, as does the noise; an idle machine was not available.
 
-The load test at aef20d1, with prefetching, is in [docs/reference/scale.md](../docs/reference/scale.md#the-leader-measured): 10,783, 10,724 and 9,185 completions
+The load test at aef20d1, with prefetching, is in [scale.md](scale.md#the-leader-under-load-measured): 10,783, 10,724 and 9,185 completions
 per second at load averages of 46 to 107. The new policy makes 150,000 to 185,000 copies there instead of over 2 million, so the
 test is lighter than at cb8636a. That commit gave 10,281 to 10,604 per second with 70 ms tasks and 13,518 to 13,699 with 50 ms, on an idle 8-core VM.
 

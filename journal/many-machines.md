@@ -123,3 +123,9 @@ Seed 30001 has been used to find and to tune the changes. Three more have landed
 The targets name 400 workers and an unused seed, and the bill needs this build's baseline.
 
 Commit 9c1b603f, 154 core-hours: 314 s without faults (1.25), and 436 s under `crash` (1.73, bill 0.360), with equal digests. [The table](where-the-time-goes.md#with-all-changes-on-400-workers-and-an-unused-seed-9c1b603f) has the causes.
+
+## 9. Has the protection and scheduling work since dd175781 made the bad night faster or slower?
+
+The ratios of questions 7 and 8 are no better than those of questions 3 and 4, but each was one run, with another seed and other machines. The emulated fleet shows a quarter of the cost of copies,
+and the simulator was 9% too optimistic, so neither can decide. This needs both builds alternately on the same machines and seeds, three times each. 100 workers are the smallest fleet with a target.
+The same machines repeat the 144 GB and the reference of question 2, which fit no single machine.

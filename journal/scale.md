@@ -212,3 +212,28 @@ HashChain's bad nights meet the deadline, and **miss their targets for time and 
 Computing exceeds the ideal time because stripes, parity and the compilers of new JVMs share each worker's core: these machines spend about
 30 CPU-seconds per GB. For 800 of them, with `--connection-cpu 20ms --copy-cpu 30 --fetch-cpu 27`, the simulator predicts 804 s and 833 s for
 two seeds. It does not model the sending of location tables, so expect more ([journal](grid-shuffle.md)).
+
+## The leader under load (measured)
+
+    spotline load-test --policy adaptive --task-time 70ms --kill-leader-at 30
+
+The command runs three real coordinators, each with a 4 GB heap, and 1,000 workers whose tasks are timers. The job has 45 all-to-all
+stages of 25,000 tasks. The timers report no progress, so no task is divided. All processes ran unpinned on a 32-core AMD EPYC VM that
+other work overloaded. Three runs at commit aef20d1:
+
+| Load average | Completions per second | Leader cores | Free slot to next task, p99 | Kill to first lease | Copies | Reruns |
+| --- | --- | --- | --- | --- | --- | --- |
+| 72 to 94 | 10,783 | 1.67 | 5 ms | 2.04 s | 150,000 | 0 |
+| 46 to 91 | 10,724 | 1.86 | 3 ms | 1.51 s | 150,000 | 0 |
+| 47 to 107 | 9,185 | 1.95 | 43 ms | 2.61 s | 185,000 | 0 |
+
+The third run misses the rate of 10,000; all other figures meet their targets. The leader needs its cores: at load averages of up
+to 99, other runs fell to 7,600 per second with a p99 of 141 ms.
+
+- **Stage starts limit the rate.** With 70 ms, the slots could finish 14,300 tasks per second, but each worker first needs the stage's location
+  table of over 300 KB. The median barrier takes 133 to 226 ms.
+- **A queued task hides part of the leader's delay.** From a completion to the worker's next lease, the p99 is 52 to 88 ms.
+- **Copy commands share messages with leases** above 3,000 completions per second, which delays a copy by about 100 ms at most.
+  They do not wait while a worker drains.
+- **A failover takes longer with more copies**: up to 3.2 s with 2 million, on an idle 8-core VM. For a completed stage, a worker reports only
+  the index and digest of each partition.
