@@ -198,10 +198,14 @@ def read_leader_megabytes(cluster: SpotlineCluster) -> float:
 
 
 @contextmanager
-def start_small_leader(benchmark: Benchmark) -> Iterator[SpotlineCluster]:
+def start_small_leader(
+    benchmark: Benchmark, kept_directory: Path | None = None
+) -> Iterator[SpotlineCluster]:
     """The coordinators size their heaps as on a machine with LEADER_MEMORY."""
     os.environ["JDK_JAVA_OPTIONS"] = f"-XX:MaxRAM={LEADER_MEMORY}"
-    with start_spotline(benchmark, benchmark.fleets[0]) as cluster:
+    with start_spotline(
+        benchmark, benchmark.fleets[0], kept_directory=kept_directory
+    ) as cluster:
         del os.environ["JDK_JAVA_OPTIONS"]
         yield cluster
 
@@ -251,6 +255,7 @@ def run_branches(
         "wall_seconds": run.wall_seconds,
         "busy_share": report["compute_seconds"]
         / (run.wall_seconds * fleet.worker_count * fleet.core_count),
+        "leader_changes": report["leader_change_count"],
         "leader_megabytes": read_leader_megabytes(cluster),
     }
 
@@ -274,21 +279,23 @@ def measure_growth(benchmark: Benchmark) -> list[Row]:
 
 
 def measure_hits(benchmark: Benchmark) -> list[Row]:
+    """The cache stays in the scratch directory, so that a later call need not fill it."""
     count, cache = benchmark.options.hits, "--cache=nightly"
-    with start_small_leader(benchmark) as cluster:
-        for start in range(0, count, SAVED_BRANCHES_PER_JOB):
-            indexes = range(start, min(count, start + SAVED_BRANCHES_PER_JOB))
-            run_branches(benchmark, cluster, "save", indexes, cache)
-        return [
-            run_branches(
-                benchmark,
-                cluster,
-                "hits",
-                range(count + NEW_BRANCH_COUNT * (index + 1)),
-                cache,
-            )
-            for index in range(benchmark.options.rounds)
-        ]
+    directory = benchmark.scratch_directory / f"hits-{count}"
+    count_path = directory / "saved-count"
+    rows: list[Row] = []
+    with start_small_leader(benchmark, directory) as cluster:
+        saved_count = int(count_path.read_text()) if count_path.exists() else 0
+        while len(rows) < benchmark.options.rounds:
+            if saved_count < count:
+                end = min(count, saved_count + SAVED_BRANCHES_PER_JOB)
+                run_branches(benchmark, cluster, "save", range(saved_count, end), cache)
+            else:
+                end = saved_count + NEW_BRANCH_COUNT
+                rows.append(run_branches(benchmark, cluster, "hits", range(end), cache))
+            saved_count = end
+            count_path.write_text(str(saved_count))
+    return rows
 
 
 def main() -> int:

@@ -17,6 +17,7 @@ from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
+from cpu_sampler import sample_cpu
 from duckdb_runs import quote_path, start_duckdb
 from harness import (
     FULL_SIZE_SECONDS,
@@ -100,25 +101,6 @@ def read_qc_table(benchmark: Benchmark, parquet: Path) -> str:
             f" TO {quote_path(table)} (header false)"
         )
         return table.read_text()
-
-
-def measure_worker_cpu(cluster: SpotlineCluster) -> tuple[float, float]:
-    """Return the CPU seconds of the workers' JVMs, and of the commands that they have run."""
-    ticks = [0, 0]
-    for process in Path("/proc").glob("[0-9]*"):
-        try:
-            words = (process / "cmdline").read_text().split("\0")
-            fields = (process / "stat").read_text().rpartition(")")[2].split()
-        except (OSError, UnicodeDecodeError):
-            continue
-        if (
-            words[0].endswith("java")
-            and "worker" in words
-            and any(str(cluster.data_directory) in word for word in words)
-        ):
-            ticks[0] += int(fields[11]) + int(fields[12])
-            ticks[1] += int(fields[13]) + int(fields[14])
-    return ticks[0] / os.sysconf("SC_CLK_TCK"), ticks[1] / os.sysconf("SC_CLK_TCK")
 
 
 def measure_child_cpu_seconds() -> float:
@@ -229,6 +211,7 @@ class Experiment:
         self.options = benchmark.options
         self.fleet = benchmark.fleets[0]
         self.core_count = self.fleet.worker_count * self.fleet.core_count
+        self.spare_cores = sorted(os.sched_getaffinity(0))[self.core_count :]
         self.input_directory = prepare_samples(
             benchmark, self.options.samples, self.options.pairs
         )
@@ -317,7 +300,10 @@ class Experiment:
                         self.options.seed + len(self.list_runs("crash")),
                     )
                     if case == "crash"
-                    else nullcontext()
+                    else nullcontext(),
+                    sample_cpu(
+                        self.benchmark.scratch_directory, self.spare_cores
+                    ) as sampler,
                 ):
                     run = cluster.submit_job(
                         "sequencing.SequencingPipeline",
@@ -331,10 +317,17 @@ class Experiment:
                     )
                 if not run.is_completed():
                     return run
-                if case != "crash":
-                    run.details["jvm_cpu_seconds"], run.details["tool_cpu_seconds"] = (
-                        measure_worker_cpu(cluster)
-                    )
+                start_time = run.details["submitted_epoch_seconds"]
+                core_seconds = sampler.divide_time(
+                    start_time, start_time + run.wall_seconds
+                )
+                run.details["core_seconds"] = core_seconds
+                # Repeated commands do not count for the ratio.
+                run.details["tool_cpu_seconds"] = (
+                    self.find_baseline()["details"]["tool_cpu_seconds"]
+                    if case == "crash"
+                    else core_seconds["tools"]
+                )
                 stages = json.loads(run.details["report"].read_text())["stages"]
                 run.details["alignment_seconds"] = next(
                     stage["end_seconds"]
@@ -373,7 +366,6 @@ class Experiment:
             "seconds": seconds,
             "alignment_end": details.get("alignment_seconds"),
             "tool_cpu": tool_seconds,
-            "jvm_cpu": details.get("jvm_cpu_seconds"),
             "per_tool_cpu": seconds * self.core_count / tool_seconds
             if tool_seconds
             else None,
@@ -383,6 +375,10 @@ class Experiment:
             if is_billed
             else None,
             "revocations": details.get("revocation_count"),
+            "core_seconds": [
+                f"{name}={value:.0f}"
+                for name, value in details.get("core_seconds", {}).items()
+            ],
         }
 
 

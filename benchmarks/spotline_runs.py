@@ -10,7 +10,7 @@ import urllib.error
 import urllib.request
 import uuid
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import cached_property
 from http import HTTPStatus
@@ -235,11 +235,19 @@ class SpotlineCluster:
 
 @contextmanager
 def start_spotline(
-    benchmark: Benchmark, fleet: Fleet, *options: str, launcher: Path = SPOTLINE
+    benchmark: Benchmark,
+    fleet: Fleet,
+    *options: str,
+    launcher: Path = SPOTLINE,
+    kept_directory: Path | None = None,
 ) -> Iterator[SpotlineCluster]:
-    """options are those of `spotline cluster up`."""
+    """options are those of `spotline cluster up`. The data is deleted unless it is in kept_directory."""
     log_directory = benchmark.create_log_directory("spotline")
-    with benchmark.create_data_directory() as data_directory:
+    with (
+        nullcontext(kept_directory)
+        if kept_directory
+        else benchmark.create_data_directory()
+    ) as data_directory:
         cluster = SpotlineCluster(
             data_directory, log_directory, benchmark.options.timeout_seconds, launcher
         )
