@@ -83,4 +83,15 @@ Small inputs pay for each job's new interpreter, 0.5 s, and 0.7 s more with trac
 | An assignment to a variable of the program's own module did not reach that module's functions, and the reverse. | cloudpickle gives a module that it sends by value, and its functions, separate dictionaries. | Both refer to one empty module, which is then filled. |
 
 Importing the module's source on the worker was rejected, because it loses what the program has assigned before the submission.
-An import inside a function still loads a second copy from the side files. Registering the sent module in `sys.modules` would join them, but only where it was sent whole.
+
+An import inside a function then still loaded a second copy from the side files. The rule is now that **a worker never executes the source of a module that the program has imported.**
+A module that sent code refers to, or names in an import statement, is sent whole and is in `sys.modules`. Any other import of such a module, by a computed name or from a side file, fails and names the remedy.
+
+| Rejected | Why |
+| --- | --- |
+| Register a module of which only some functions were sent | `getattr` with a default, and `import *`, would silently miss the rest. |
+| Execute the source, and assign the sent values over it | Two names of one object would be separated, and unsent assignments lost. |
+| Send every module whole | A module with a lock or a connection cannot be serialized, even if the function does not use it. |
+| `sys.modules[name] = None` | `except ImportError` hides it, and `dataclasses` fails on that entry. |
+
+The names of the program's modules are part of the function's bytes, so importing a further one runs the stage again.

@@ -81,6 +81,79 @@ def sum_integers(count): return count and count + sum_integers(count - 1)
     assert list_numbers(create_numbers(session), Model) == [7, 130, 10]
 
 
+@pytest.fixture
+def settings(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Any]:
+    """An imported module, beside the module `score_model` that is not imported."""
+    (tmp_path / "score_settings.py").write_text("""
+FACTOR = OFFSET = 0
+def get_factor(): return FACTOR
+""")
+    (tmp_path / "score_model.py").write_text("from score_settings import OFFSET")
+    monkeypatch.syspath_prepend(tmp_path)
+    yield importlib.import_module("score_settings")
+    del sys.modules["score_settings"]
+
+
+def test_import_inside_a_function_returns_the_sent_module(
+    session: spotline.Session, settings: Any, tmp_path: Path
+) -> None:
+    settings.OFFSET = 100
+    get_factor = settings.get_factor
+
+    def assign_factor(_: pyarrow.RecordBatch) -> dict[str, Any]:
+        import score_model  # type: ignore[import-not-found]
+        import score_settings  # type: ignore[import-not-found]
+
+        score_settings.FACTOR = 7
+        return {"n": [get_factor(), score_model.OFFSET]}
+
+    assert list_numbers(
+        create_numbers(session), assign_factor, side_files=tmp_path / "*.py"
+    ) == [7, 100]
+
+
+def test_computed_import_returns_the_sent_module_or_fails(
+    session: spotline.Session, settings: Any, tmp_path: Path
+) -> None:
+    get_factor = settings.get_factor
+
+    def compare_modules(_: pyarrow.RecordBatch) -> dict[str, Any]:
+        return {"n": [int(importlib.import_module("score_settings") is settings)]}
+
+    def assign_factor(_: pyarrow.RecordBatch) -> dict[str, Any]:
+        vars(importlib.import_module("score_settings"))["FACTOR"] = 7
+        return {"n": [get_factor()]}
+
+    frame = create_numbers(session)
+    assert list_numbers(frame, compare_modules, side_files=tmp_path / "*.py") == [1]
+    with pytest.raises(spotline.JobError, match="score_settings would load a second"):
+        list_numbers(frame, assign_factor, side_files=tmp_path / "*.py")
+
+
+@pytest.mark.parametrize("package", ["regular_package", "namespace_package"])
+def test_imports_inside_a_package_return_the_sent_module(
+    session: spotline.Session,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    package: str,
+) -> None:
+    (tmp_path / package).mkdir()
+    if package == "regular_package":
+        (tmp_path / package / "__init__.py").touch()
+    (tmp_path / package / "model.py").write_text(f"""
+FACTOR = 0
+def score_batch(batch):
+    import {package}.model
+    from . import model
+    model.FACTOR = 7
+    return dict(n=[FACTOR, {package}.model.FACTOR])
+""")
+    monkeypatch.syspath_prepend(tmp_path)
+    model = importlib.import_module(f"{package}.model")
+
+    assert list_numbers(create_numbers(session), model.score_batch) == [7, 7]
+
+
 def test_class_loads_a_side_file_once_and_keeps_no_state(
     session: spotline.Session, tmp_path: Path
 ) -> None:

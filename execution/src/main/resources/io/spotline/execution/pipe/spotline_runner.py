@@ -103,6 +103,32 @@ def read_frame(descriptor: int) -> memoryview:
     return read_bytes(descriptor, read_number(descriptor))
 
 
+class SecondCopyGuard:
+    """An import finder that refuses the source of a module whose state is in the client."""
+
+    def __init__(self, module_names: Iterable[str]) -> None:
+        self.module_names = set(module_names)
+
+    def find_spec(self, name: str, path: Any, target: Any = None) -> None:
+        # Without a source, the import raises ModuleNotFoundError, which libraries expect.
+        if name in self.module_names and any(
+            finder.find_spec(name, path, target)
+            for finder in sys.meta_path
+            if finder is not self
+        ):
+            raise UsageError(
+                f"importing {name} would load a second copy of a module that the submitting"
+                f" program has imported; add `import {name}` inside the batch function, so that"
+                " the program's module is sent"
+            )
+
+
+def register_modules(modules: Mapping[str, types.ModuleType | None]) -> None:
+    """A serialized function calls this with its program's modules, None for those not sent."""
+    sys.modules.update({name: module for name, module in modules.items() if module})
+    sys.meta_path.insert(0, SecondCopyGuard(modules))
+
+
 def load_function(definition: str) -> Any:
     function: Any
     if definition.startswith(PICKLE_PREFIX):
