@@ -14,3 +14,6 @@
   Median compute time of 3 runs on 4 cores of a loaded machine: `AggregationJob` with 30 million rows 18.8 s before and 21.7 s after,
   the `small` nightly pipeline 39.0 s and 36.0 s. Runs of one build differed by up to 36%.
 - Tests: `PieceCodecTest.comparesReferencesAsAnUndividedTaskDoes` and `deduplicatesRecordsWithArraysAsAnUndividedTaskDoes`.
+- A later defect: SQL's rows were exempted from the copy by their package, `io.spotline.query`, which a job can use too. They now also need `ACC_SYNTHETIC`, which no source code can
+  set or refer to. Refusing the package would have needed the same proof of a jar's origin, and dropping the exemption costs 3% of TPC-H.
+  Tests: `PieceCodecTest.copiesAJobsOwnRecordInThePackageOfQueries` and `GeneratedRowsTest`.

@@ -13,6 +13,7 @@ import io.spotline.execution.TestJobs;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.plan.JobLoader;
 import io.spotline.protocol.message.FailureKind;
+import io.spotline.query.Row0;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Instant;
@@ -176,6 +177,14 @@ class PieceCodecTest {
                                 row ->
                                         new AtomicReference<>(getter.apply(SENTINEL))
                                                 .compareAndSet(getter.apply(row), row)));
+    }
+
+    @Test
+    void copiesAJobsOwnRecordInThePackageOfQueries() throws Exception {
+        Row0 shared = new Row0(new long[1]);
+        Job job = createJob(Row0.class, _ -> shared, row -> "" + row.values()[0]++);
+
+        assertThat(runDivided(job)).containsOnly("0").isEqualTo(runUndivided(job));
     }
 
     @Test

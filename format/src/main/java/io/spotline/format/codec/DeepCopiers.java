@@ -45,9 +45,13 @@ public final class DeepCopiers {
         return (UnaryOperator<T>) COPIERS.get(type);
     }
 
-    /** Returns false if no function that receives {@code type} can tell a value from its copy. */
+    /**
+     * Returns false if no function that receives {@code type} can tell a value from its copy. That
+     * holds for SQL's rows, which have the flag ACC_SYNTHETIC. A job can use their package, but
+     * source code can neither declare a synthetic record nor refer to one.
+     */
     public static boolean isCopyObservable(Class<?> type) {
-        return !type.getPackageName().equals(QUERY_PACKAGE_NAME);
+        return !(type.isSynthetic() && type.getPackageName().equals(QUERY_PACKAGE_NAME));
     }
 
     /** Returns a handle from Object to Object: to the copy if that is equivalent. */

@@ -3,6 +3,7 @@ package io.spotline.sql.codegen;
 import static java.lang.classfile.ClassFile.ACC_FINAL;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
+import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_boolean;
@@ -182,7 +183,9 @@ final class JobClasses {
                                             .getfield(owner, name, descriptor)
                                             .return_(TypeKind.from(descriptor)));
         }
-        builder.withSuperclass(superclass)
+        // ACC_SYNTHETIC exempts a row from the copy at the cut; see DeepCopiers.isCopyObservable.
+        builder.withFlags(ACC_PUBLIC | ACC_FINAL | ACC_SYNTHETIC)
+                .withSuperclass(superclass)
                 .with(RecordAttribute.of(infos))
                 .withMethodBody(
                         INIT_NAME,
