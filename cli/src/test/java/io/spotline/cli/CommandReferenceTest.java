@@ -20,6 +20,10 @@ import picocli.CommandLine.Model.PositionalParamSpec;
 
 /** Generates the manual's command reference from the parser. */
 class CommandReferenceTest {
+    /** Users and operators do not need the options of these commands. */
+    private static final List<String> TEST_TOOL_NAMES =
+            List.of("store", "chaos", "simulate", "simulate-sweep", "load-test");
+
     @Test
     void manualHasTheCurrentReference() throws IOException {
         Path reference = Files.writeString(Path.of("target/commands.md"), formatReference());
@@ -35,6 +39,9 @@ class CommandReferenceTest {
         StringBuilder text =
                 new StringBuilder(
                         "# Commands\n\nGenerated from `spotline COMMAND --help`. [Command line](cli.md) has the conventions.\n");
+        text.append(
+                "The options of the test tools (`%s`) are only in `--help`.\n"
+                        .formatted(String.join("`, `", TEST_TOOL_NAMES)));
         appendTable(
                 text,
                 "Command",
@@ -46,7 +53,10 @@ class CommandReferenceTest {
                 root.usageMessage().exitCodeList().entrySet().stream()
                         .map(code -> formatRow(code.getKey(), code.getValue()))
                         .toList());
-        groupOptions(commands)
+        groupOptions(
+                        commands.stream()
+                                .filter(command -> !TEST_TOOL_NAMES.contains(getName(command)))
+                                .toList())
                 .forEach(
                         (names, rows) -> {
                             text.append("\n## %s\n".formatted(String.join(", ", names)));

@@ -1,6 +1,6 @@
 package io.spotline.coordinator.submission;
 
-/** The limits on requests. docs/reference/rest-api.md states them. */
+/** The limits on requests. docs/reference/limits.md states them. */
 public final class SizeLimits {
     public static final int MAX_JAR_BYTES = 512 << 20;
     public static final int MAX_REQUEST_BYTES = 32 << 20;
