@@ -505,5 +505,5 @@ Three checks exempted jobs with branches. None does now, and `test_branch_checks
 
 At 33a45895, at load averages of 80 to 150, seeds 23020 and 23039 (only coordinator kills) passed, and 23023 failed `accounting`. None left an upload in a cache.
 In 23023, `recover` lost the last second of a job's records, and the job was cancelled 0.9 s after its workers had registered again. It reported 0.04 s of compute time, where the task log shows at least 0.08 s.
-`Accountant.addDiscardedResults` counts only the results that the workers still hold. A guess is that the old leader had already deleted these, after the short stages that read them.
-The first guess, that they arrived as inventories without times, is wrong: those cover only stages that the new leader knows as completed. No output is affected. It is not fixed, and the check is unchanged.
+The leader had counted only the results that the workers still held; that is [fixed](bugs/compute-time-counted-twice-or-omitted.md), and the check is unchanged.
+The first guess, that they arrived as inventories without times, was wrong: those cover only stages that the new leader knows as completed.

@@ -26,6 +26,21 @@ The scheduler now gets heartbeats, and an accounting record counts each attempt 
 return replaces it by the true time, and otherwise the final report includes it. So a running job's compute time lags by up to one heartbeat per slot.
 `removesTheIdleTimeOfASilentWorkerFromTheComputeTime` now sends that last heartbeat, with the same excess of 3 s and the same tolerance, and also replaces the leader.
 
+**After `recover`, the time since the last logged accounting was omitted** (checker seed 23023, and 10 to 15 s of a running task for an independent tester, a model).
+A worker that holds results of lost records deletes its jobs, and the leader counted only the files that it listed. That missed running attempts, failures, rebuilds, and results that
+the old leader had already deleted. The takeover also dropped the unclaimed time as an error of estimation, because all workers had returned. Now such a registration's slot periods count,
+and so does the unclaimed time. The history of 23023 was not kept, so the cause is shown by tests, all of which fail without the fix:
+
+| Test in `ComputeAccountingTest` | Before | True |
+| --- | --- | --- |
+| `countsTheAttemptsWhoseRecordsARecoveryHasLost` | 40 s | 60 s |
+| `countsDiscardedAttemptsOnceIfTheirWorkerRepeatsItsRegistration` | 20 s | 30 s |
+| `keepsDiscardedAttemptsThatOnlyAShortLivedLeaderHasSeen` | 20 s | 30 s |
+| `countsDiscardedAttemptsOnceAfterTheGracePeriod`, running and ended | 20 s and 55 s | 35 s |
+
+By reading, one case remains. A worker forgets its slot periods with the job. If it does so for an end that `recover` then loses, or for a leader that dies before its next accounting,
+the tasks since the last logged accounting are omitted, as if the worker had died. Delaying each end until it is logged would cover the first half, but would keep a failed job's tasks and files during a store outage.
+
 **No fix exists: a failed or cancelled job omits the tasks of a worker that is cut off at its end** (checker seed 21009; `countsATaskWhoseWorkerIsSilentWhenTheJobFails`).
 Take two runs in which the leader sends a lease and the job then fails. In the first, the worker dies before it gets the lease. In the second, it gets the lease, is cut off, and runs the task.
 The first job must end at some time T, because a revocation blocks no job. If the second run's partition outlasts T, the leader has the same events, and logs the same final report, which never changes.

@@ -11,8 +11,10 @@ import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.Partition;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ public final class ComputeReconciler {
     private final Map<JobRun, InheritedCompute> inheritedComputeByJob = new LinkedHashMap<>();
 
     private final Map<JobRun, Double> sharedSecondsByJob = new LinkedHashMap<>();
+    private final Set<Long> discardingWorkerIds = new HashSet<>();
     private boolean hasUnproposedRegistration;
     private long nextProposalMicros;
     private long takeoverStartMicros;
@@ -85,13 +88,19 @@ public final class ComputeReconciler {
         }
     }
 
-    /** If all workers have returned, unclaimed time is only an error of estimation. */
+    /**
+     * If all workers have returned and no records were lost, unclaimed time is only an error of
+     * estimation.
+     */
     public void finishTakeover(boolean hasAbsentWorkers) {
         long nowMicros = outbox.getNowMicros();
+        boolean hasLostAttempts = hasAbsentWorkers || !discardingWorkerIds.isEmpty();
         inheritedComputeByJob.forEach(
                 (job, compute) ->
                         job.recordLostCompute(
-                                hasAbsentWorkers ? compute.sumProvisionalSeconds(nowMicros) : 0,
+                                hasLostAttempts
+                                        ? compute.sumProvisionalSeconds(nowMicros)
+                                        : compute.getInheritedProvisionalSeconds(),
                                 nowMicros));
         inheritedComputeByJob.clear();
         takeoverEndMicros = nowMicros;
@@ -222,12 +231,34 @@ public final class ComputeReconciler {
     }
 
     /**
-     * Runs {@code counting}, which counts results that their worker deletes before it registers.
+     * Counts the attempts in {@code registration}, whose worker deletes its jobs because records
+     * were lost. {@code resultCounting} adds the results that the worker still stores.
      */
-    public void countDiscardedResults(Runnable counting) {
-        claimSeconds(
-                measureAddedSeconds(inheritedComputeByJob.keySet(), counting),
-                Registration.getDefaultInstance());
+    public void countDiscardedAttempts(Registration registration, Runnable resultCounting) {
+        if (!discardingWorkerIds.add(registration.getPeer().getWorkerId())) {
+            return;
+        }
+        hasUnproposedRegistration = true;
+        Map<JobRun, Double> resultSecondsByJob =
+                measureAddedSeconds(jobsById.values(), resultCounting);
+        if (!inheritedComputeByJob.isEmpty()) {
+            claimSeconds(resultSecondsByJob, registration);
+            return;
+        }
+        // The takeover has written off the worker's time up to the inherited accounting record.
+        resultSecondsByJob.forEach(
+                (job, seconds) -> {
+                    long resultMicros = (long) (1e6 * seconds);
+                    long unaccountedMicros =
+                            new SlotTimes(job, registration)
+                                    .sumRecentMicros(
+                                            outbox.getNowMicros() - job.inheritedBillingMicros);
+                    long excessMicros = resultMicros - unaccountedMicros;
+                    job.addRecomputedMicros(
+                            excessMicros > 0
+                                    ? -job.writeOffs.takeUnknownMicros(excessMicros)
+                                    : -excessMicros);
+                });
     }
 
     private void claimSeconds(Map<JobRun, Double> secondsByJob, Registration registration) {

@@ -7,7 +7,8 @@ import io.spotline.scheduler.model.Outbox;
 
 /**
  * One job's compute time while a new leader awaits the workers. The time in the last accounting
- * record that no registration claims was spent on the absent workers.
+ * record that no registration claims was spent on the absent workers, or on results that were
+ * deleted after lost records.
  */
 final class InheritedCompute {
     private final JobRun job;
@@ -15,16 +16,24 @@ final class InheritedCompute {
     /** The last accounting record. Only its provisional compute time changes. */
     private final MetadataRecord.Builder record;
 
+    private final double inheritedProvisionalSeconds;
+
     /** Negative if stages have completed after the record, until their workers register. */
     private double unclaimedSeconds;
 
     InheritedCompute(JobRun job, MetadataRecord accounting, long nowMicros) {
         this.job = job;
         record = accounting.toBuilder().setAccountedMicros(job.inheritedBillingMicros);
+        inheritedProvisionalSeconds = accounting.getProvisionalComputeSeconds();
         unclaimedSeconds =
                 accounting.getAccounting().getComputeSeconds()
                         + accounting.getUnconfirmedComputeSeconds()
                         - job.sumKnownComputeSeconds(nowMicros);
+    }
+
+    /** Returns what the workers have shown to a leader that did not finish its takeover, or 0. */
+    double getInheritedProvisionalSeconds() {
+        return inheritedProvisionalSeconds;
     }
 
     /** {@code adoptedSeconds} is what {@code registration} has added to the job's known time. */

@@ -67,10 +67,7 @@ public final class ClusterScheduler implements Scheduler {
             case SchedulerEvent.WorkerRegistered(Registration registration) ->
                     takeover.registerWorker(registration);
             case SchedulerEvent.ResultsDiscarded(Registration registration) ->
-                    components.compute.countDiscardedResults(
-                            () ->
-                                    components.accountant.addDiscardedResults(
-                                            registration, jobsById));
+                    takeover.discardResults(registration);
             case SchedulerEvent.WorkerLost(long workerId) -> takeover.removeWorker(workerId);
             case SchedulerEvent.RecordCommitted(MetadataRecord record) ->
                     records.applyRecord(record);

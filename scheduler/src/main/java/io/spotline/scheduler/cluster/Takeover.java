@@ -113,6 +113,13 @@ final class Takeover {
         }
     }
 
+    void discardResults(Registration registration) {
+        startLeading();
+        components.compute.countDiscardedAttempts(
+                registration,
+                () -> components.accountant.addDiscardedResults(registration, jobsById));
+    }
+
     private void subscribeAdoptedAttempts(WorkerState worker) {
         worker.attemptsById.values().stream()
                 .filter(attempt -> !attempt.isPartial())

@@ -287,6 +287,72 @@ class ComputeAccountingTest {
         assertTimes(59, 0);
     }
 
+    /** A recovery has lost 10 s of records, in which the leader has deleted worker 1's result. */
+    @ParameterizedTest
+    @ValueSource(strings = {"deleted", "stored", "running"})
+    void countsTheAttemptsWhoseRecordsARecoveryHasLost(String otherTaskState) {
+        startTwoTasksAndLoseLeader();
+        cluster.replaceLeader();
+
+        discardResults(describeEndedTask(30).clearPartitions());
+        task = task.toBuilder().setKey(task.getKey().toBuilder().setPartitionIndex(1)).build();
+        Registration.Builder other =
+                switch (otherTaskState) {
+                    case "deleted" -> describeEndedTask(30).clearPartitions();
+                    case "stored" -> describeEndedTask(30);
+                    default -> describeRunningTask(30);
+                };
+        discardResults(other.setPeer(cluster.createRegistration(2, 1).getPeer()));
+        cluster.addWorker(1, 1);
+        cluster.addWorker(2, 1);
+
+        assertTimes(60, 60);
+    }
+
+    @Test
+    void countsDiscardedAttemptsOnceIfTheirWorkerRepeatsItsRegistration() {
+        loseRecordsAndReplaceLeader();
+
+        discardResults(describeRunningTask(30));
+        discardResults(describeRunningTask(30));
+        cluster.addWorker(1, 1);
+
+        assertTimes(30, 30);
+    }
+
+    @Test
+    void keepsDiscardedAttemptsThatOnlyAShortLivedLeaderHasSeen() {
+        loseRecordsAndReplaceLeader();
+        discardResults(describeRunningTask(30));
+
+        cluster.replaceLeader();
+        cluster.addWorker(1, 1);
+
+        assertTimes(30, 30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsDiscardedAttemptsOnceAfterTheGracePeriod(boolean hasTaskEnded) {
+        loseRecordsAndReplaceLeader();
+        cluster.advanceTime(5 * SECOND_MICROS);
+
+        discardResults(hasTaskEnded ? describeEndedTask(35) : describeRunningTask(35));
+
+        assertTimes(35, 35);
+    }
+
+    private void loseRecordsAndReplaceLeader() {
+        cluster.commitsRecords = false;
+        cluster.advanceTime(10 * SECOND_MICROS);
+        cluster.commitsRecords = true;
+        cluster.replaceLeader();
+    }
+
+    private void discardResults(Registration.Builder registration) {
+        cluster.deliverEvent(new SchedulerEvent.ResultsDiscarded(registration.build()));
+    }
+
     @Test
     @ExpectedToFail("A final report does not wait for a silent worker.")
     void countsATaskWhoseWorkerIsSilentWhenTheJobFails() {
