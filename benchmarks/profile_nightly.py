@@ -87,6 +87,25 @@ def sum_category_seconds(stacks: Counter[str]) -> dict[str, float]:
     return seconds
 
 
+def format_profiler_option(profiler: Path, directory: Path) -> str:
+    """Return the option of `cluster up` with which each worker dumps its samples periodically."""
+    return (
+        f"--worker-jvm-option=-agentpath:{profiler}=start,event=cpu,collapsed,"
+        f"interval={SAMPLE_SECONDS * 1000:.0f}ms,loop={DUMP_SECONDS}s,file={directory}/%p-%n"
+    )
+
+
+def merge_profiles(directory: Path, earlier_profiles: set[Path]) -> Counter[str]:
+    """Replace the dumps in directory by one file, without the samples of earlier_profiles."""
+    stacks = read_stacks(sorted(set(directory.iterdir()) - earlier_profiles))
+    for profile in list(directory.iterdir()):
+        profile.unlink()
+    stacks_path = directory / "stacks.txt"
+    stacks_path.write_text("".join(f"{s} {n}\n" for s, n in stacks.items()))
+    print(f"collapsed stacks: {stacks_path}")
+    return stacks
+
+
 def measure_job(
     benchmark: Benchmark,
     installation: Path,
@@ -98,10 +117,7 @@ def measure_job(
     options = list(NETWORK_OPTIONS)
     directory = benchmark.create_log_directory("profiles")
     if profiler:
-        options.append(
-            f"--worker-jvm-option=-agentpath:{profiler}=start,event=cpu,collapsed,"
-            f"interval={SAMPLE_SECONDS * 1000:.0f}ms,loop={DUMP_SECONDS}s,file={directory}/%p-%n"
-        )
+        options.append(format_profiler_option(profiler, directory))
     launcher = installation / "bin" / "spotline"
     with start_spotline(benchmark, fleet, *options, launcher=launcher) as cluster:
         cluster.examples_jar = installation / "lib" / EXAMPLES_JAR.name
@@ -120,13 +136,7 @@ def measure_job(
         "copied GB": run.details["copied_bytes"] / 1e9,
     }
     if profiler:
-        stacks = read_stacks(sorted(set(directory.iterdir()) - earlier_profiles))
-        for profile in list(directory.iterdir()):
-            profile.unlink()
-        stacks_path = directory / "stacks.txt"
-        stacks_path.write_text("".join(f"{s} {n}\n" for s, n in stacks.items()))
-        print(f"collapsed stacks: {stacks_path}")
-        figures |= sum_category_seconds(stacks)
+        figures |= sum_category_seconds(merge_profiles(directory, earlier_profiles))
     run.details["figures"] = figures
     return run
 
