@@ -23,7 +23,6 @@ public final class GatedJob implements Job {
     public static final int SEED_COUNT = 8;
     private static final int ROWS_PER_SEED = 10_000;
     private static final int GROUP_COUNT = 100;
-    private static final int PAYLOAD_BYTES = 32;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     record Row(long id, long value, byte[] payload) {}
@@ -34,13 +33,17 @@ public final class GatedJob implements Job {
     public void define(Pipeline pipeline) {
         Path control = Path.of(pipeline.getArgument("control"));
         boolean isRandom = Boolean.parseBoolean(pipeline.getArgument("random", "false"));
+        int payloadBytes = Integer.parseInt(pipeline.getArgument("payload_bytes", "32"));
         Dataset<Row> rows =
                 pipeline.range(SEED_COUNT)
                         .<Row>flatMap(
                                 Row.class,
                                 (seed, output) -> {
                                     for (int index = 0; index < ROWS_PER_SEED; index++) {
-                                        output.emit(createRow(seed * ROWS_PER_SEED + index));
+                                        output.emit(
+                                                createRow(
+                                                        seed * ROWS_PER_SEED + index,
+                                                        payloadBytes));
                                     }
                                 });
         if (isRandom) {
@@ -68,8 +71,8 @@ public final class GatedJob implements Job {
                 .collect(Collectors.joining());
     }
 
-    private static Row createRow(long id) {
-        byte[] payload = new byte[PAYLOAD_BYTES];
+    private static Row createRow(long id, int payloadBytes) {
+        byte[] payload = new byte[payloadBytes];
         new SplittableRandom(id).nextBytes(payload);
         return new Row(id, id, payload);
     }
