@@ -1,5 +1,6 @@
 package io.spotline.system;
 
+import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.cli.cluster.Installation;
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +68,39 @@ class AotCacheIT {
                 launcher.checkCommand((Object[]) (commandLine + " --version").split(" ", -1));
 
         assertThat(result.output()).contains("Using AOT-linked classes: true");
+    }
+
+    @Test
+    void recordsTheWorkersCacheInOneJvm() throws Exception {
+        copyCache();
+
+        assertThat(directory.resolve("cache/training.log"))
+                .content()
+                .containsOnlyOnce("AOTCache creation is complete: worker.aot");
+    }
+
+    @Test
+    void endsTheChildProcessesOfAKilledTrainingRun() throws Exception {
+        Launcher.RunningCommand training =
+                launcher.startCommand("train", Files.createDirectory(directory.resolve("run")));
+        List<ProcessHandle> children;
+        try {
+            waitUntil(
+                    "a SQL client waits for its job",
+                    () -> Files.readString(training.errorFile()).contains(" s  running"));
+            children = training.process().children().toList();
+        } finally {
+            training.process().destroyForcibly();
+        }
+
+        try {
+            assertThat(children).isNotEmpty();
+            waitUntil(
+                    "the child processes have ended",
+                    () -> children.stream().noneMatch(ProcessHandle::isAlive));
+        } finally {
+            children.forEach(ProcessHandle::destroy);
+        }
     }
 
     private void copyCache() throws Exception {

@@ -16,6 +16,7 @@ import io.spotline.testbed.store.StoreConfig;
 import io.spotline.testbed.store.StoreServer;
 import io.spotline.worker.Worker;
 import io.spotline.worker.WorkerConfig;
+import io.spotline.worker.job.LeakMonitor;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
@@ -146,7 +147,7 @@ final class TrainCommand implements Callable<Integer> {
     private Process startRecordingWorker(Map<String, String> storeEnvironment) throws IOException {
         return startLauncher(
                 storeEnvironment,
-                RECORDING_JVM_OPTIONS,
+                RECORDING_JVM_OPTIONS + " -D" + LeakMonitor.IGNORES_LOADERS_PROPERTY + "=true",
                 "worker",
                 "--cores=1",
                 "--memory=1g",
@@ -210,7 +211,10 @@ final class TrainCommand implements Callable<Integer> {
 
     private ProcessBuilder createLauncher(
             Map<String, String> storeEnvironment, String jvmOptions, List<String> arguments) {
-        List<String> command = new ArrayList<>(List.of("timeout", "--foreground", "--signal=KILL"));
+        // If this JVM is killed, the worker would otherwise wait for its cluster, and the launcher
+        // for the worker, until the timeout.
+        List<String> command = new ArrayList<>(List.of("setpriv", "--pdeathsig", "TERM"));
+        command.addAll(List.of("timeout", "--foreground", "--signal=KILL"));
         command.addAll(List.of(PROCESS_TIMEOUT_SECONDS, Installation.getLauncher().toString()));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());

@@ -27,6 +27,12 @@ import org.slf4j.LoggerFactory;
  * leak has cost as much as the restart would. Confined to the worker loop.
  */
 public final class LeakMonitor {
+    /**
+     * Set this system property to true in a JVM that records an ahead-of-time cache. Such a JVM
+     * keeps the class loaders of its profiles, and its successor would overwrite the recording.
+     */
+    public static final String IGNORES_LOADERS_PROPERTY = "spotline.ignoresLeakedLoaders";
+
     private static final Logger LOG = LoggerFactory.getLogger(LeakMonitor.class);
     private static final int CHECK_INTERVAL_SECONDS = 2;
     // The start of a JVM and its compilation of the running jobs.
@@ -86,7 +92,9 @@ public final class LeakMonitor {
     }
 
     void addClosedLoader(ClassLoader loader) {
-        closedLoaders.add(new WeakReference<>(loader));
+        if (!Boolean.getBoolean(IGNORES_LOADERS_PROPERTY)) {
+            closedLoaders.add(new WeakReference<>(loader));
+        }
         scheduleCheck();
     }
 
