@@ -12,7 +12,6 @@ import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The alignments of a BAM file. No index is needed. */
@@ -52,12 +51,7 @@ public final class BamFormat implements HeaderFormat<SamRecord> {
 
     /** Returns a format that also emits each file's header, before its records. */
     public InputFormat<SamItem> includeHeader() {
-        return new ItemFormat<>(
-                this,
-                (split, _, output) -> readRecords(split, output),
-                _ -> Optional.empty(),
-                SamItem.class,
-                SamItem::new);
+        return ItemFormat.wrapBinaryFormat(this);
     }
 
     /** The contigs are those of the binary list, to which the records refer. */

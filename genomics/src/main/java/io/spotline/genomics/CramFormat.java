@@ -7,7 +7,6 @@ import io.spotline.api.InputFormat;
 import io.spotline.api.SplitInputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +46,7 @@ public final class CramFormat implements HeaderFormat<SamRecord> {
 
     /** Returns a format that also emits each file's header, before its records. */
     public InputFormat<SamItem> includeHeader() {
-        return new ItemFormat<>(
-                this,
-                (split, _, output) -> readRecords(split, output),
-                _ -> Optional.empty(),
-                SamItem.class,
-                SamItem::new);
+        return ItemFormat.wrapBinaryFormat(this);
     }
 
     @Override

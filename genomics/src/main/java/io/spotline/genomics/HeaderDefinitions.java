@@ -90,15 +90,28 @@ final class HeaderDefinitions {
         return LENGTH_PADDING.matcher(value).replaceFirst("");
     }
 
-    void markRecord() {
-        isPastFirstHeader = true;
+    /**
+     * Returns {@code headerTest}, which also checks each header line if {@code comparesHeaders}.
+     */
+    Predicate<LineReader> wrapHeaderTest(
+            Predicate<LineReader> headerTest, boolean comparesHeaders) {
+        return lines -> {
+            if (!headerTest.test(lines)) {
+                isPastFirstHeader = true;
+                return false;
+            }
+            if (comparesHeaders) {
+                checkLine(lines);
+            }
+            return true;
+        };
     }
 
     /**
      * Throws if the current header line contradicts an earlier one of the file, or a later header
      * adds it and another file contradicts it.
      */
-    void checkLine(LineReader lines) {
+    private void checkLine(LineReader lines) {
         Definition definition = findDefinition.apply(lines).orElse(null);
         if (definition == null) {
             isPastFirstHeader |= endsHeader.test(lines);

@@ -36,6 +36,16 @@ record ItemFormat<T, I>(
                 throws IOException;
     }
 
+    /** Wraps BAM or CRAM, whose files have one header and no header lines among their records. */
+    static InputFormat<SamItem> wrapBinaryFormat(HeaderFormat<SamRecord> format) {
+        return new ItemFormat<>(
+                format,
+                (split, _, output) -> format.readRecords(split, output),
+                _ -> Optional.empty(),
+                SamItem.class,
+                SamItem::new);
+    }
+
     @Override
     public Class<I> getRecordType() {
         return itemType;

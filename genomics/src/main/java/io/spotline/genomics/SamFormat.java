@@ -86,16 +86,7 @@ public final class SamFormat extends TabularFormat<SamRecord> implements HeaderF
                 split,
                 MANDATORY_COLUMN_COUNT,
                 MANDATORY_COLUMN_COUNT + 1,
-                lines -> {
-                    if (!isHeaderLine(lines)) {
-                        definitions.markRecord();
-                        return false;
-                    }
-                    if (comparesHeaders) {
-                        definitions.checkLine(lines);
-                    }
-                    return true;
-                },
+                definitions.wrapHeaderTest(SamFormat::isHeaderLine, comparesHeaders),
                 visitHeaderLine,
                 output);
     }

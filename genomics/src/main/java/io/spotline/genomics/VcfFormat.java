@@ -110,16 +110,8 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
                         ? VcfColumns.FIXED_COLUMN_COUNT
                         : columnCount,
                 columnCount,
-                lines -> {
-                    if (!checkHeaderLine(lines, header)) {
-                        definitions.markRecord();
-                        return false;
-                    }
-                    if (comparesHeaders) {
-                        definitions.checkLine(lines);
-                    }
-                    return true;
-                },
+                definitions.wrapHeaderTest(
+                        lines -> checkHeaderLine(lines, header), comparesHeaders),
                 visitHeaderLine,
                 output);
     }
