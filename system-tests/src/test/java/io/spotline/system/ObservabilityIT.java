@@ -150,7 +150,7 @@ class ObservabilityIT extends WorkerFaultFixture {
                                 createArguments(BAD_COUNT, 0),
                                 outputUri,
                                 JobOptions.getDefaultInstance())
-                        .withVerifyDeterminism(true)
+                        .editRequest(request -> request.setVerifyDeterminism(true))
                         .submitJob(cluster.client)
                         .getJobId();
         assertResult(cluster.awaitState(jobId, JobStates.COMPLETED), outputUri, expectedOutput);

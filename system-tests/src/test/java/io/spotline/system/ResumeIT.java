@@ -598,7 +598,7 @@ class ResumeIT {
                                 Map.of("directory", job.directory.toString()),
                                 job.directory.resolve("output").toString(),
                                 options)
-                        .withVerifyDeterminism(true)
+                        .editRequest(request -> request.setVerifyDeterminism(true))
                         .submitJob(cluster.client);
         cluster.client.cancelJob(report.getJobId());
 

@@ -121,7 +121,8 @@ class WebPageIT {
                     cluster.client
                             .cancelJob(
                                     submission
-                                            .withName("w".repeat(200))
+                                            .editRequest(
+                                                    request -> request.setName("w".repeat(200)))
                                             .submitJob(cluster.client)
                                             .getJobId())
                             .getJobId();
@@ -350,7 +351,7 @@ class WebPageIT {
                                 Map.of("input", input.toString()),
                                 directory.resolve("numbers").toString(),
                                 JobOptions.getDefaultInstance())
-                        .withName(MARKUP)
+                        .editRequest(request -> request.setName(MARKUP))
                         .submitJob(cluster.client)
                         .getJobId();
         cluster.awaitState(jobId, JobStates.FAILED);

@@ -25,6 +25,7 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A planned job with its jar. Submitting it twice yields the same job. */
@@ -125,25 +126,11 @@ public record JobSubmission(Path jar, SubmitRequest request) {
                 .build();
     }
 
-    public JobSubmission withName(String name) {
-        return new JobSubmission(jar, request.toBuilder().setName(name).build());
-    }
-
-    public JobSubmission withIdempotencyKey(String key) {
-        return new JobSubmission(jar, request.toBuilder().setIdempotencyKey(key).build());
-    }
-
-    public JobSubmission withoutRetention() {
-        return new JobSubmission(
-                jar,
-                request.toBuilder()
-                        .setOptions(request.getOptions().toBuilder().setRetentionSeconds(0))
-                        .build());
-    }
-
-    public JobSubmission withVerifyDeterminism(boolean verifiesDeterminism) {
-        return new JobSubmission(
-                jar, request.toBuilder().setVerifyDeterminism(verifiesDeterminism).build());
+    /** Returns a copy whose request has the changes that {@code edit} makes. */
+    public JobSubmission editRequest(Consumer<SubmitRequest.Builder> edit) {
+        SubmitRequest.Builder builder = request.toBuilder();
+        edit.accept(builder);
+        return new JobSubmission(jar, builder.build());
     }
 
     /** Uploads the jar and submits the job. */

@@ -120,11 +120,8 @@ final class LoadTestCommand implements Callable<Integer> {
                         JobOptions.newBuilder()
                                 .setPolicy(policyOption.getPolicy().getName())
                                 .build());
-        return new JobSubmission(
-                submission.jar(),
-                submission.request().toBuilder()
-                        .setGraph(LoadGenerator.createGraph(stageCount, taskCount))
-                        .build());
+        return submission.editRequest(
+                request -> request.setGraph(LoadGenerator.createGraph(stageCount, taskCount)));
     }
 
     private void runStages(LocalCluster cluster, ApiClient client, LoadRecorder recorder)

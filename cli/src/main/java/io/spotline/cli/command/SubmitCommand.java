@@ -43,7 +43,9 @@ final class SubmitCommand implements Callable<Integer> {
                 ObjectStore store = connection.createStore()) {
             JobSubmission submission = jobOptions.planJob(store);
             if (!idempotencyKey.isEmpty()) {
-                submission = submission.withIdempotencyKey(idempotencyKey);
+                submission =
+                        submission.editRequest(
+                                request -> request.setIdempotencyKey(idempotencyKey));
             }
             JobReport report = submission.submitJob(client);
             System.err.print(ResumeFormats.formatReuse(report));

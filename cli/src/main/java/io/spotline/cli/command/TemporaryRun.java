@@ -15,7 +15,6 @@ import io.spotline.cli.option.WorkerOptions;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
-import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.testbed.trace.Trace;
@@ -86,13 +85,17 @@ final class TemporaryRun {
                 throw new IllegalArgumentException(
                         "--cache, --resume, --retain and --retain-completed require --state-directory");
             }
-            submission = submission.withoutRetention();
+            submission =
+                    submission.editRequest(
+                            request -> request.getOptionsBuilder().setRetentionSeconds(0));
             if (tracePath == null
                     && !command.commandLine().getParseResult().hasMatchedOption("--policy")) {
                 // Copies and checkpoints would share the machine and the disk of the originals.
-                SubmitRequest.Builder request = submission.request().toBuilder();
-                request.getOptionsBuilder().setPolicy(PolicyKind.NONE.getName());
-                submission = new JobSubmission(submission.jar(), request.build());
+                submission =
+                        submission.editRequest(
+                                request ->
+                                        request.getOptionsBuilder()
+                                                .setPolicy(PolicyKind.NONE.getName()));
             }
         }
         int minDefaultCount = submission.request().getVerifyDeterminism() ? 2 : 1;
