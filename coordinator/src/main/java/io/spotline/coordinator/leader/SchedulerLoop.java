@@ -29,6 +29,7 @@ import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.SchedulerEvent;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -136,6 +137,7 @@ final class SchedulerLoop {
         List<Runnable> batch = new ArrayList<>();
         try {
             feed.deliverRecords(retainedRecords);
+            PauseDetector pauses = new PauseDetector();
             while (true) {
                 deliverResponses();
                 LocationEncoder encoder = new LocationEncoder();
@@ -145,10 +147,15 @@ final class SchedulerLoop {
                 Runnable first = actions.poll(config.tickMicros(), TimeUnit.MICROSECONDS);
                 if (first != null) {
                     batch.add(first);
-                    actions.drainTo(batch, MAX_BATCH_SIZE);
-                    batch.forEach(Runnable::run);
-                    batch.clear();
                 }
+                Duration readDelay = pauses.computeReadDelay();
+                if (readDelay.isPositive()) {
+                    Thread.sleep(readDelay);
+                }
+                pauses.restartMeasurement();
+                actions.drainTo(batch, MAX_BATCH_SIZE);
+                batch.forEach(Runnable::run);
+                batch.clear();
             }
         } finally {
             isStopped = true;

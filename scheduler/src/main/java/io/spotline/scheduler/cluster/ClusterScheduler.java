@@ -134,11 +134,12 @@ public final class ClusterScheduler implements Scheduler {
             components.forecaster.updateForecastIfDue(job, components.ledger);
         }
         JobReport.Builder report = JobReports.createReport(job, components.ledger, nowMicros);
-        // No pass updates the stall reason while a new leader waits for the workers.
+        // Only housekeeping updates the job's stall reason, and none runs while a new leader waits
+        // for the workers.
         String stallReason =
                 !takeover.hasStarted() || takeover.isAwaitingWorkers()
                         ? components.stalls.findStallReason(job)
-                        : "";
+                        : components.outages.describeOutage(job);
         if (!stallReason.isEmpty() && !job.isCommitDecided) {
             report.setState(JobStates.STALLED).setStallReason(stallReason);
         }

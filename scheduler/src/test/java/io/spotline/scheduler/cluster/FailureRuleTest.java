@@ -264,6 +264,16 @@ class FailureRuleTest {
     }
 
     @Test
+    void reportsAShortageOfWorkersBeforeTheNextHousekeeping() {
+        startJob(1, 1);
+        cluster.advanceTime(1_000_000);
+
+        cluster.removeWorker(1);
+
+        assertStalled("0 workers are up");
+    }
+
+    @Test
     void retractsFaultsThatJustPrecedeANotice() {
         startJob(10, 1);
 
