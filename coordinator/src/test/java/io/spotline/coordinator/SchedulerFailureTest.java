@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.scheduler.Scheduler;
+import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.scheduler.cluster.ClusterScheduler;
 import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +45,44 @@ class SchedulerFailureTest extends SingleMemberFixture {
             worker.completeTasks(2);
             assertThat(group.waitForJobEnd(validJobId).getState()).isEqualTo(JobStates.COMPLETED);
         }
+    }
+
+    @Test
+    void reportsAnExcludedBranchWhileNoSchedulerHasTheJob() throws Exception {
+        String jobId = group.submitJob("faulty");
+        MetadataRecord.Builder exclusion =
+                MetadataRecord.newBuilder().setJobId(Identifiers.parseId(jobId));
+        exclusion.getBranchFailedBuilder().getFailureBuilder().setBranchName("s8");
+        group.stopMember(0);
+        group.schedulerFactory = _ -> createSchedulerWithoutReports(exclusion.build());
+
+        group.startAllMembers();
+
+        waitUntil(
+                "the report has the exclusion",
+                () -> group.getJob(jobId).getFailedBranchesCount() > 0);
+        assertThat(group.getJob(jobId).getFailedBranchesList())
+                .containsExactly(exclusion.getBranchFailed().getFailure());
+    }
+
+    /** The scheduler only proposes {@code record}, once. */
+    private static Scheduler createSchedulerWithoutReports(MetadataRecord record) {
+        AtomicBoolean hasProposed = new AtomicBoolean();
+        return (Scheduler)
+                Proxy.newProxyInstance(
+                        Scheduler.class.getClassLoader(),
+                        new Class<?>[] {Scheduler.class},
+                        (_, method, _) ->
+                                switch (method.getName()) {
+                                    case "schedule" ->
+                                            hasProposed.getAndSet(true)
+                                                    ? List.of()
+                                                    : List.of(
+                                                            new SchedulerCommand.ProposeRecords(
+                                                                    List.of(record)));
+                                    case "createJobReport" -> Optional.empty();
+                                    default -> null;
+                                });
     }
 
     private Scheduler injectFailure(Scheduler scheduler, String jobId) {

@@ -6,6 +6,7 @@ import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.AttemptPage;
+import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobLog;
 import io.spotline.protocol.message.JobLogEntry;
 import io.spotline.protocol.message.JobReport;
@@ -185,15 +186,17 @@ final class JobReporter {
                         .setState(JobStates.STALLED)
                         .setStallReason(STORE_STALL_REASON)
                         .clearFailure();
-        leader.getState()
-                .findJob(jobId)
-                .ifPresent(ended -> hideUnloggedCheckpoints(ended, stalled));
+        leader.getState().findJob(jobId).ifPresent(ended -> hideUnloggedRecords(ended, stalled));
         return stalled.build();
     }
 
-    /** A final report lists every replicated checkpoint as saved. */
-    private void hideUnloggedCheckpoints(JobMetadata job, JobReport.Builder report) {
+    /** A final report lists every replicated exclusion, and every such checkpoint as saved. */
+    private void hideUnloggedRecords(JobMetadata job, JobReport.Builder report) {
         long loggedSequence = leader.getDecisions().getLoggedSequence();
+        List<Failure> loggedFailures = job.listFailedBranches(loggedSequence);
+        if (loggedFailures.size() < job.listFailedBranches(Long.MAX_VALUE).size()) {
+            report.clearFailedBranches().addAllFailedBranches(loggedFailures);
+        }
         for (StateRecord retained : job.records()) {
             if (retained.getRecord().hasCheckpointSaved()
                     && retained.getSequence() > loggedSequence) {
@@ -280,6 +283,8 @@ final class JobReporter {
                 .map(record -> record.getAccounting().toBuilder())
                 .orElseGet(JobReport::newBuilder)
                 .clearStages()
+                .addAllFailedBranches(
+                        job.listFailedBranches(leader.getDecisions().getLoggedSequence()))
                 .setJobId(Identifiers.formatId(job.getJobId()))
                 .setName(job.getDefinition().getName())
                 .setState(JobStates.STALLED)

@@ -1,6 +1,8 @@
 package io.spotline.coordinator.metadata;
 
 import io.spotline.plan.Resumptions;
+import io.spotline.protocol.message.BranchFailed;
+import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
@@ -8,6 +10,7 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.security.Credentials;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -70,6 +73,21 @@ public record JobMetadata(List<StateRecord> records) {
 
     public boolean isEnded() {
         return findRecord(RecordCase.JOB_ENDED).isPresent();
+    }
+
+    /**
+     * Returns the failures of the branches that records up to {@code maxSequence} exclude, in the
+     * order of the items. The cleanup of an ended job removes those records.
+     */
+    public List<Failure> listFailedBranches(long maxSequence) {
+        return records.stream()
+                .filter(retained -> retained.getSequence() <= maxSequence)
+                .map(StateRecord::getRecord)
+                .filter(MetadataRecord::hasBranchFailed)
+                .map(MetadataRecord::getBranchFailed)
+                .sorted(Comparator.comparingInt(BranchFailed::getBranchIndex))
+                .map(BranchFailed::getFailure)
+                .toList();
     }
 
     /** Gives {@code report} the times of the job's accounting, if that has a later wall time. */

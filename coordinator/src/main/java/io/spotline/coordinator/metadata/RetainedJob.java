@@ -2,6 +2,7 @@ package io.spotline.coordinator.metadata;
 
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.DataSaved;
+import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.JobUpgraded;
@@ -164,7 +165,7 @@ final class RetainedJob {
     void addRecord(StateRecord added) {
         long sequence = added.getSequence();
         if (added.getRecord().hasJobEnded()) {
-            added = addRetainedData(addSavedCheckpoints(raiseTimes(added)));
+            added = addRetainedData(addFailedBranches(addSavedCheckpoints(raiseTimes(added))));
             removeProgressRecords();
         } else if (added.getRecord().hasDataSaved()) {
             DataSaved saved = added.getRecord().getDataSaved();
@@ -287,6 +288,22 @@ final class RetainedJob {
         return result.build();
     }
 
+    /** So can a branch be excluded. A replayed end lacks the records after the job's cleanup. */
+    private StateRecord addFailedBranches(StateRecord end) {
+        List<Failure> failures = createMetadata().listFailedBranches(Long.MAX_VALUE);
+        if (failures.size() <= end.getRecord().getJobEnded().getFailedBranchesCount()) {
+            return end;
+        }
+        StateRecord.Builder result = end.toBuilder();
+        result.getRecordBuilder()
+                .getJobEndedBuilder()
+                .clearFailedBranches()
+                .addAllFailedBranches(failures)
+                .getBranchCountsBuilder()
+                .setFailedCount(failures.size());
+        return result.build();
+    }
+
     /** An accounting record, whose times a client may have seen, can overtake the final report. */
     private StateRecord raiseTimes(StateRecord end) {
         Long sequence = sequencesBySlot.get(new Slot(RecordCase.ACCOUNTING, 0));
@@ -321,8 +338,8 @@ final class RetainedJob {
 
     /**
      * Keeps the log, the submission without its graph, the commit, whose parts the cleanup must
-     * spare, and the saved checkpoints with their digests. The final report lists those, and the
-     * decision log may not have them yet.
+     * spare, the excluded branches, and the saved checkpoints with their digests. The final report
+     * lists those, and the decision log may not have them yet.
      */
     private void removeProgressRecords() {
         for (StateRecord retained : createMetadata().records()) {
@@ -344,6 +361,7 @@ final class RetainedJob {
         removeSlots(
                 slot ->
                         slot.kind() != RecordCase.CHECKPOINT_SAVED
+                                && slot.kind() != RecordCase.BRANCH_FAILED
                                 && !slot.equals(COMMIT_SLOT)
                                 && !slot.equals(FOUND_OUTPUT_SLOT)
                                 && !(slot.kind() == RecordCase.STAGE_COMPLETED

@@ -14,6 +14,7 @@ import io.spotline.protocol.message.CheckpointReleased;
 import io.spotline.protocol.message.CheckpointRepaired;
 import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.CommitDecided;
+import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
@@ -112,6 +113,35 @@ class MetadataStateTest {
         assertThat(state.findJob(1).orElseThrow().findRecord(MetadataRecord.RecordCase.JOB_ENDED))
                 .map(MetadataRecord::getJobEnded)
                 .contains(accounting.toBuilder().setState(JobStates.CANCELLED).build());
+    }
+
+    @Test
+    void keepsExclusionsThatOvertakeTheEnd() {
+        submitJob(1, "a", "s3://b/out");
+        for (int branchIndex : new int[] {7, 2}) {
+            MetadataRecord.Builder record = createRecord(1);
+            record.getBranchFailedBuilder()
+                    .setBranchIndex(branchIndex)
+                    .getFailureBuilder()
+                    .setBranchName("s" + branchIndex);
+            applyRecord(record);
+        }
+
+        endJob(1, JobStates.CANCELLED);
+
+        JobMetadata job = state.findJob(1).orElseThrow();
+        assertThat(job.listFailedBranches(job.getSubmissionSequence() + 1))
+                .map(Failure::getBranchName)
+                .containsExactly("s7");
+        markCleaned(1);
+        MetadataRecord end =
+                state.findJob(1)
+                        .orElseThrow()
+                        .findRecord(MetadataRecord.RecordCase.JOB_ENDED)
+                        .orElseThrow();
+        assertThat(end.getJobEnded().getFailedBranchesList())
+                .map(Failure::getBranchName)
+                .containsExactly("s2", "s7");
     }
 
     @Test
