@@ -457,11 +457,10 @@ public final class AttemptSplitter {
             }
             double setupMicros =
                     1e6 * DivisionCost.estimateCost(attempt.task, network).setupSeconds();
-            double minPartMicros =
-                    MIN_PART_SETUP_FACTOR * setupMicros / attempt.forecast.workFraction;
             double startMicros = busyMicros[slotIndex] + setupMicros;
-            double roomMicros = Math.max(minPartMicros, levelMicros - startMicros);
             long ownMicros = attempt.forecast.endMicros - outbox.getNowMicros();
+            double minPartMicros = computeMinPartMicros(attempt, ownMicros, setupMicros);
+            double roomMicros = Math.max(minPartMicros, levelMicros - startMicros);
             double excessMicros =
                     Math.min(
                             ownMicros - setupMicros,
@@ -494,14 +493,35 @@ public final class AttemptSplitter {
     }
 
     /**
+     * The parts that {@link #computeMaxPartCount} allows must be able to take all of {@code
+     * remainingMicros}. Smaller ones would need several rounds of splits, and as many more pieces.
+     */
+    private static double computeMinPartMicros(
+            Attempt attempt, long remainingMicros, double setupMicros) {
+        double workFraction = attempt.forecast.workFraction;
+        double workMicros = Math.max(0, workFraction * (double) remainingMicros);
+        return Math.max(
+                        MIN_PART_SETUP_FACTOR * setupMicros,
+                        readsPartialInput(attempt.task)
+                                ? Math.sqrt(workMicros * EXTRACT_READER_MICROS)
+                                : 0)
+                / workFraction;
+    }
+
+    /** Returns whether each range of {@code task} reads extracts or stripes. */
+    private static boolean readsPartialInput(Task task) {
+        return Positions.hasExtracts(task.stage.plan)
+                || task.stage.inputEdges.findInputGrid() != null;
+    }
+
+    /**
      * A holder sends the whole input to each attempt of a task that is divided by ordinal, and
      * otherwise accepts a connection from each. With n attempts that takes n * send + remaining /
      * n, which is least at n = sqrt(remaining / send).
      */
     private int computeMaxPartCount(Candidate candidate) {
         Task task = candidate.attempt.task;
-        if (Positions.hasExtracts(task.stage.plan)
-                || task.stage.inputEdges.findInputGrid() != null) {
+        if (readsPartialInput(task)) {
             return Math.min(
                     MAX_PART_COUNT,
                     (int) Math.sqrt(candidate.remainingMicros / EXTRACT_READER_MICROS)
