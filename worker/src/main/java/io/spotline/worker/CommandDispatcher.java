@@ -3,6 +3,7 @@ package io.spotline.worker;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.environment.EnvironmentTools;
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.AttemptRelays;
 import io.spotline.protocol.message.BroadcastRelays;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.DependencyCheck;
@@ -167,6 +168,11 @@ public final class CommandDispatcher {
         message.getDeletedShardsList().forEach(context.shards()::deleteStage);
         message.getBroadcastRelaysList().forEach(this::applyBroadcastRelays);
         message.getTasksList().forEach(this::startTask);
+        for (AttemptRelays relays : message.getAttemptRelaysList()) {
+            applyToAttempt(
+                    relays.getAttemptId(),
+                    attempt -> attempt.setRelaysIfAbsent(relays.getRelays()));
+        }
         message.getShardOrdersList().forEach(this::applyShardOrder);
         message.getTransfersList().forEach(this::startTransfer);
         for (DependencyCheck check : message.getDependencyChecksList()) {

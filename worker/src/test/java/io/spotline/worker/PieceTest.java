@@ -9,10 +9,15 @@ import io.spotline.plan.Positions;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.SplitRequest;
 import io.spotline.protocol.message.TaskSpec;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,20 +36,55 @@ class PieceTest extends TestCluster {
     }
 
     private static void sendPieces(Node node, TaskSpec head, PartitionInfo... pieces) {
+        sendPieces(node, head, List.of(node.getPeer()), pieces);
+    }
+
+    private static void sendPieces(
+            Node node, TaskSpec head, List<Peer> holders, PartitionInfo... pieces) {
         AttemptPieces.Builder message =
                 AttemptPieces.newBuilder()
                         .setAttemptId(head.getAttemptId())
                         .setFirstPosition(pieces[0].getPieceRange().getFirst())
                         .setFirstInputDigest(pieces[0].getInputDigests().getBeforeFirst());
-        message.getPiecesBuilder().setStage(SOURCE_STAGE).addPeers(node.getPeer());
+        message.getPiecesBuilder().setStage(SOURCE_STAGE).addAllPeers(holders);
         for (PartitionInfo piece : pieces) {
             message.getPiecesBuilder()
                     .addPieceIds(piece.getKey().getPieceId())
                     .addDigests(piece.getDigest())
                     .addPrimaryHolders(1)
-                    .addAlternateHolders(0);
+                    .addAlternateHolders(holders.size() > 1 ? 2 : 0);
         }
         node.session().sendMessage(LeaderMessage.newBuilder().addAttemptPieces(message));
+    }
+
+    @Test
+    void headLeavesASilentHolderForAnAlternateThatIsNamedLater() throws Exception {
+        List<String> lines = generateLines(1, LINE_COUNT);
+        Node holder = startNode();
+        Node reader =
+                startNode(
+                        config ->
+                                config.setPeerTimeout(Duration.ofHours(1))
+                                        .setSlowPeerTimeout(Duration.ofMillis(200)));
+        leaseRange(holder, lines, 50, Positions.END);
+        PartitionInfo piece = awaitSuccess(holder.session());
+        TaskSpec head = leaseRange(reader, lines, 0, 50);
+        reader.session().awaitEvent(AWAITING_PIECES_ATTEMPT_ID);
+
+        try (ServerSocket silentServer = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            Peer silentPeer =
+                    holder.getPeer().toBuilder()
+                            .setWorkerId(99)
+                            .setPort(silentServer.getLocalPort())
+                            .build();
+            sendPieces(reader, head, List.of(silentPeer), piece);
+            try (Socket _ = silentServer.accept()) {
+                sendPieces(reader, head, List.of(silentPeer, holder.getPeer()), piece);
+
+                assertThat(awaitSuccess(reader.session()).getDigest())
+                        .isEqualTo(runSourceTask(startNode(), 0, lines).getDigest());
+            }
+        }
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.spotline.protocol.message.WorkerEvent.EventCase.CORRUPT_PARTITI
 import static io.spotline.protocol.message.WorkerEvent.EventCase.PIECE_STORED;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.PUBLISHING_ATTEMPT_ID;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.SHARDS_STORED;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.SPLIT;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.TASK_SUCCEEDED;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +69,32 @@ class ShardSendingTest extends GridCluster {
                                 .addDigests(file.getDigest())
                                 .build());
         waitUntil(() -> producer.listFiles(".parity").isEmpty(), () -> "the parity file remains");
+    }
+
+    @Test
+    void taskSendsItsShardsToTheFirstRelaysThatFollowItsLease() throws Exception {
+        Path gateFile = directory.resolve("gate");
+        List<Peer> peers = listPeers(startRelays(5));
+        Node producer = startNode();
+        List<String> lines = new ArrayList<>(generateLines(1, 1000));
+        lines.set(0, "block " + gateFile);
+        TaskSpec task = leaseTask(producer, createSourceTask(0, lines));
+        waitUntil(() -> Files.exists(directory.resolve("blocked")), () -> "the task did not start");
+
+        LeaderMessage.Builder message = LeaderMessage.newBuilder();
+        for (List<Peer> relays : List.of(peers, peers.subList(0, 2))) {
+            message.addAttemptRelaysBuilder()
+                    .setAttemptId(task.getAttemptId())
+                    .setRelays(createRelays(relays));
+        }
+        // The reply to the split shows that the worker has applied the message.
+        message.addSplitsBuilder().setAttemptId(task.getAttemptId()).setKeptFraction(1);
+        producer.session().sendMessage(message);
+        producer.session().awaitEvent(SPLIT);
+        Files.createFile(gateFile);
+
+        producer.session().awaitEvent(PUBLISHING_ATTEMPT_ID);
+        assertThat(awaitAllShards(producer)).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
     }
 
     @Test

@@ -1,11 +1,14 @@
 package io.spotline.scheduler.grid;
 
 import io.spotline.plan.GridColumns;
+import io.spotline.protocol.message.AttemptRelays;
+import io.spotline.protocol.message.Relays;
 import io.spotline.protocol.message.ShardOrder;
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
+import io.spotline.scheduler.model.Attempt;
 import io.spotline.scheduler.model.CheckpointState;
 import io.spotline.scheduler.model.Codeword;
 import io.spotline.scheduler.model.Fleet;
@@ -141,6 +144,9 @@ public final class ShardRepairer implements JobListener {
                 if (isWider || mayHaveVacancy) {
                     assignRelays(grid, shardCount);
                 }
+                if (previousCount == null) {
+                    grid.stage.attempts.forEach(this::sendRelays);
+                }
                 repairFiles(grid, shardCount, entry.getValue());
             }
         }
@@ -150,6 +156,20 @@ public final class ShardRepairer implements JobListener {
         if (decodingQueue.findMaxWaitingFraction(grid -> isInUse(grid.stage))
                 > MIN_BURST_FRACTION) {
             backgroundRepairMicros = outbox.getNowMicros() + BURST_REPAIR_DELAY_MICROS;
+        }
+    }
+
+    /**
+     * Without relays, the last of the attempts that precede the grid would complete the stage
+     * before its stripes are sent, and every reader would connect to that attempt's worker. See
+     * journal/busy-workers.md.
+     */
+    private void sendRelays(Attempt attempt) {
+        Relays relays = attempt.describeRelays();
+        if (relays != null) {
+            outbox.getMessage(attempt.worker)
+                    .addAttemptRelays(
+                            AttemptRelays.newBuilder().setAttemptId(attempt.id).setRelays(relays));
         }
     }
 

@@ -19,13 +19,13 @@ import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.OutputUploads;
 import io.spotline.scheduler.model.Piece;
 import io.spotline.scheduler.model.Resources;
-import io.spotline.scheduler.model.StageGrid;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.Task;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /** Starts and ends attempts, and keeps the load of workers and jobs in step with them. */
@@ -107,10 +107,7 @@ public final class Attempts {
         if (task.partition.runId != 0) {
             spec.setRunRange(task.range);
         }
-        StageGrid grid = stage.copies.grid;
-        if (grid != null && grid.isShuffle && (attempt.publishesRuns || attempt.isHead())) {
-            spec.setRelays(grid.findRow(worker).describeRelays(grid.countBaseShards(), _ -> true));
-        }
+        Optional.ofNullable(attempt.describeRelays()).ifPresent(spec::setRelays);
         if (attempt.isPartial() || spec.hasRunRange()) {
             spec.setRange(gap.range());
             gap.extracts()
@@ -250,18 +247,17 @@ public final class Attempts {
     }
 
     /**
-     * Sends {@code pieces} to {@code head}, unless it can read them with what it was told before.
+     * Sends {@code pieces} to {@code head} if they or their named holders have changed. A head can
+     * leave a slow holder only for one that it knows.
      */
     public void updatePieces(Attempt head, List<Piece> pieces) {
-        boolean isCurrent = pieces.equals(head.sentPieces);
-        for (int index = 0; isCurrent && index < pieces.size(); index++) {
-            isCurrent = pieces.get(index).holders.contains(head.sentHolders.get(index));
-        }
-        if (isCurrent) {
+        List<List<WorkerState>> holders =
+                pieces.stream().map(LocationPublisher::listNamedHolders).toList();
+        if (pieces.equals(head.sentPieces) && holders.equals(head.sentHolders)) {
             return;
         }
         head.sentPieces = pieces;
-        head.sentHolders = pieces.stream().map(piece -> piece.holders.getFirst()).toList();
+        head.sentHolders = holders;
         updateBlocking(head);
         if (!pieces.isEmpty()) {
             outbox.getMessage(head.worker)

@@ -319,16 +319,25 @@ public final class LocationPublisher implements JobListener {
                 LocationUpdate.newBuilder().setStage(createKey(pieces.getFirst().stage));
         Map<WorkerState, Integer> peerNumbers = new HashMap<>();
         for (Piece piece : pieces) {
+            List<WorkerState> holders = listNamedHolders(piece);
             update.addPieceIds(piece.id)
                     .addDigests(piece.digest)
-                    .addPrimaryHolders(addPeer(update, peerNumbers, piece.holders.getFirst()))
+                    .addPrimaryHolders(addPeer(update, peerNumbers, holders.getFirst()))
                     .addAlternateHolders(
                             addPeer(
                                     update,
                                     peerNumbers,
-                                    piece.holders.size() > 1 ? piece.holders.get(1) : null));
+                                    holders.size() > 1 ? holders.get(1) : null));
         }
         return update.build();
+    }
+
+    /** Returns the primary and, if there is one, the alternate holder of {@code piece}. */
+    static List<WorkerState> listNamedHolders(Piece piece) {
+        return piece.holders.stream()
+                .filter(holder -> canAdvertise(piece, holder))
+                .limit(2)
+                .toList();
     }
 
     /** Keeps an advertised holder while it lasts, so that all subscribers agree on it. */

@@ -1,7 +1,9 @@
 package io.spotline.scheduler.model;
 
 import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.Relays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One lease of a task to a worker. */
 public final class Attempt {
@@ -54,10 +56,11 @@ public final class Attempt {
     /** Whether this head has finished its own range. */
     public boolean isAwaitingPieces;
 
-    /** The pieces that this head has been told to read, and the holders that were named. */
+    /** The pieces that this head has been told to read. */
     public List<Piece> sentPieces = List.of();
 
-    public List<WorkerState> sentHolders = List.of();
+    /** The holders that were named for each of {@link #sentPieces}. */
+    public List<List<WorkerState>> sentHolders = List.of();
 
     /** The slot time before {@link #progressMicros} that no stored piece accounts for. */
     public long earlierSlotMicros;
@@ -115,6 +118,14 @@ public final class Attempt {
     /** Returns whether the attempt writes the task's partition, rather than pieces. */
     public boolean isHead() {
         return !publishesRuns && range.getFirst() == task.range.getFirst();
+    }
+
+    /** Returns the relays for the files that the attempt writes, or null if it has none. */
+    public @Nullable Relays describeRelays() {
+        StageGrid grid = task.stage.copies.grid;
+        return grid != null && grid.isShuffle && (publishesRuns || isHead())
+                ? grid.findRow(worker).describeRelays(grid.countBaseShards(), _ -> true)
+                : null;
     }
 
     public boolean isUploading() {

@@ -12,6 +12,7 @@ import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputDigests;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.SplitRequest;
@@ -160,6 +161,19 @@ class TaskDivisionTest {
         finishPiece(cluster.leases.getLast(), -2);
 
         assertLatestPieces(head, 30, -2L, PIECE_ID);
+    }
+
+    @Test
+    void namesALaterCopyOfAPieceToTheHead() {
+        PartitionInfo piece = finishPiece(helper, PIECE_ID);
+        finishHeadRange();
+
+        cluster.registerWorker(cluster.createRegistration(3, 1).addPartitions(piece));
+
+        assertLatestPieces(head, 50, PIECE_ID);
+        assertThat(cluster.attemptPieces.getLast().getPieces().getPeersList())
+                .extracting(Peer::getWorkerId)
+                .containsExactly(helper.workerId(), 3L);
     }
 
     @Test

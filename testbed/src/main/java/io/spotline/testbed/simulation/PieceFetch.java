@@ -14,9 +14,9 @@ final class PieceFetch {
 
     private final SimulatedCluster cluster;
     private final SimulatedWorker worker;
-    private final LocationUpdate table;
     private final Runnable onCompletion;
     private final List<Integer> missingRows = new ArrayList<>();
+    private LocationUpdate table;
     private boolean isCancelled;
 
     PieceFetch(
@@ -30,6 +30,15 @@ final class PieceFetch {
         this.onCompletion = onCompletion;
         pieces = table.getPieceIdsList().stream().map(cluster::getPiece).toList();
         IntStream.range(0, pieces.size()).forEach(missingRows::add);
+    }
+
+    /** Returns false if {@code newTable} lists other pieces. */
+    boolean tryUpdateHolders(LocationUpdate newTable) {
+        boolean hasSamePieces = newTable.getPieceIdsList().equals(table.getPieceIdsList());
+        if (hasSamePieces) {
+            table = newTable;
+        }
+        return hasSamePieces;
     }
 
     void cancelFetch() {

@@ -307,6 +307,7 @@ final class SimulatedWorker {
         for (Transfer transfer : message.getTransfersList()) {
             transfers.startTransfer(transfer, getPartitionOfStartedJob(transfer.getKey()));
         }
+        message.getAttemptRelaysList().forEach(tasks::setRelaysIfAbsent);
         message.getSplitsList().forEach(tasks::splitRange);
         message.getAttemptPiecesList().forEach(tasks::fetchPieces);
         message.getShardOrdersList().forEach(shardSender::sendOrderedShards);

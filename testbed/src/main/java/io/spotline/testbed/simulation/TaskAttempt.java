@@ -28,7 +28,9 @@ final class TaskAttempt {
         ENDED
     }
 
-    final TaskSpec spec;
+    /** Replaced only to add the relays that arrive after the lease. */
+    TaskSpec spec;
+
     final SimulatedPartition partition;
     final long sequenceNumber;
 

@@ -3,6 +3,7 @@ package io.spotline.testbed.simulation;
 import io.spotline.execution.division.AttemptDivider;
 import io.spotline.plan.Positions;
 import io.spotline.protocol.message.AttemptPieces;
+import io.spotline.protocol.message.AttemptRelays;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PartitionInfo;
@@ -112,16 +113,27 @@ final class TaskRunner {
         }
     }
 
-    /** Replaces an earlier fetch, unless the head already reads its pieces. */
+    void setRelaysIfAbsent(AttemptRelays message) {
+        TaskAttempt attempt = attempts.get(message.getAttemptId());
+        if (attempt != null && !attempt.spec.hasRelays()) {
+            attempt.spec = attempt.spec.toBuilder().setRelays(message.getRelays()).build();
+        }
+    }
+
+    /** Replaces or updates an earlier fetch, unless the head already reads its pieces. */
     void fetchPieces(AttemptPieces message) {
         TaskAttempt head = attempts.get(message.getAttemptId());
         if (head == null || head.phase.compareTo(Phase.AWAITING_PIECES) > 0) {
             return;
         }
-        if (head.pieces != null) {
+        AttemptPieces previous = head.pieces;
+        head.pieces = message;
+        if (previous != null) {
+            if (head.pieceFetches.getLast().tryUpdateHolders(message.getPieces())) {
+                return;
+            }
             head.pieceFetches.removeLast().cancelFetch();
         }
-        head.pieces = message;
         head.pieceFetches.add(
                 new PieceFetch(
                         cluster, worker, message.getPieces(), () -> readPiecesIfFetched(head)));

@@ -2,6 +2,7 @@ package io.spotline.worker.attempt;
 
 import io.spotline.plan.Positions;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Relays;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.worker.disk.PartitionId;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ final class AttemptOutputs {
     private final WorkerJob job;
     private final TaskSpec spec;
     private final Deque<Report> pendingReports = new ArrayDeque<>();
+    private @Nullable Relays relays;
 
     private record Report(
             WorkerEvent.Builder event, PartitionInfo file, @Nullable ShardUpload upload) {}
@@ -35,6 +38,11 @@ final class AttemptOutputs {
         this.spec = spec;
         partitions = services.fetchContext().partitions();
         shardSender = services.shardSender();
+        relays = spec.hasRelays() ? spec.getRelays() : null;
+    }
+
+    void setRelaysIfAbsent(Relays newRelays) {
+        relays = Objects.requireNonNullElse(relays, newRelays);
     }
 
     /** Adds {@code file} as a run, a piece or the partition, and returns its description. */
@@ -55,17 +63,13 @@ final class AttemptOutputs {
 
     /** Reports {@code event} after the earlier ones, and once the relays have {@code file}. */
     void publishFile(PartitionInfo file, WorkerEvent.Builder event) {
-        boolean hasShards = spec.hasRelays() && file.getKey().getPieceId() == 0 && !job.isEnded();
         pendingReports.add(
                 new Report(
                         event,
                         file,
-                        hasShards
+                        relays != null && file.getKey().getPieceId() == 0 && !job.isEnded()
                                 ? shardSender.sendOutput(
-                                        file,
-                                        spec.getRelays(),
-                                        job::reportEvent,
-                                        this::sendReadyReports)
+                                        file, relays, job::reportEvent, this::sendReadyReports)
                                 : null));
         sendReadyReports();
         if (event.hasTaskSucceeded() && !pendingReports.isEmpty()) {

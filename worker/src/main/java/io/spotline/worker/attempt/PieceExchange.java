@@ -182,9 +182,10 @@ final class PieceExchange implements RangeEnvironment {
         }
     }
 
-    /** Replaces an earlier fetch, because a holder is gone or the head's range has shrunk. */
+    /** Updates the holders of an earlier fetch, or replaces it if its pieces differ. */
     void fetchPieces(AttemptPieces message) {
-        if (pieces.isDone()) {
+        if (pieces.isDone()
+                || (fetch != null && job.tryUpdateHolders(fetch, message.getPieces()))) {
             return;
         }
         releasePieces();

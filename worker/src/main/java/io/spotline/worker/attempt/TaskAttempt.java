@@ -6,6 +6,7 @@ import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Relays;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.ScanProgress;
 import io.spotline.protocol.message.SplitRequest;
@@ -156,6 +157,10 @@ public final class TaskAttempt
                                         .describeSuccess()
                                         .addAllOperatorDigests(result.getOperatorDigestsList())
                                         .setPartition(info)));
+    }
+
+    public void setRelaysIfAbsent(Relays relays) {
+        outputs.setRelaysIfAbsent(relays);
     }
 
     public void splitRange(SplitRequest request) {

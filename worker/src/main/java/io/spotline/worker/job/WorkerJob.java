@@ -416,8 +416,7 @@ public final class WorkerJob {
 
     /** Returns a fetch of {@code buckets} of each of the {@code pieces} of {@code task}. */
     public InputFetch fetchPieces(PartitionKey task, LocationUpdate pieces, InputRange buckets) {
-        pieces.getPeersList()
-                .forEach(peer -> services.fetchContext().peers().markPeerAlive(peer.getWorkerId()));
+        markHoldersAlive(pieces);
         return InputFetch.startFetch(
                 services.fetchContext(),
                 LocationTable.createPieceTable(task, pieces),
@@ -426,6 +425,17 @@ public final class WorkerJob {
                         .setEndPartition(pieces.getPieceIdsCount())
                         .build(),
                 ReadPriority.READ_PRIORITY_REBUILD);
+    }
+
+    /** Returns false unless {@code fetch} reads exactly the {@code pieces}. */
+    public boolean tryUpdateHolders(InputFetch fetch, LocationUpdate pieces) {
+        markHoldersAlive(pieces);
+        return fetch.getTable().tryUpdatePieceHolders(pieces);
+    }
+
+    private void markHoldersAlive(LocationUpdate pieces) {
+        pieces.getPeersList()
+                .forEach(peer -> services.fetchContext().peers().markPeerAlive(peer.getWorkerId()));
     }
 
     private void releaseSharedFetches(int stageIndex) {

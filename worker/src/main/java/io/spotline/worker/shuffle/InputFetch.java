@@ -152,6 +152,10 @@ public final class InputFetch {
         }
     }
 
+    public LocationTable getTable() {
+        return table;
+    }
+
     public @Nullable IOException getFailure() {
         return failure;
     }

@@ -55,6 +55,16 @@ public final class LocationTable {
         return table;
     }
 
+    /** Applies {@code pieces} and resumes the fetches, if it lists the pieces of this table. */
+    public boolean tryUpdatePieceHolders(LocationUpdate pieces) {
+        boolean hasSamePieces = pieces.getPieceIdsList().equals(pieceIds);
+        if (hasSamePieces) {
+            applyUpdate(pieces);
+            resumeFetches();
+        }
+        return hasSamePieces;
+    }
+
     /** Applies a full table or a delta. Call {@link #resumeFetches} after a batch of them. */
     public void applyUpdate(LocationUpdate update) {
         boolean isFull = update.getDigestsCount() > 0;
