@@ -34,13 +34,16 @@ From version 3.0 a container header has a CRC-32, so a task searches its range f
 
 ## Comparison with samtools 1.16
 
-The test files of hts-specs and htslib, read and written: 314 cases with about 159,000 records, of which 310 are identical.
+`benchmarks/formats/CompareCram.java` reads each CRAM file of the tests of hts-specs and htslib. It writes each of their SAM files that has a reference, and reads it from samtools' versions 2.1, 3.0 and 3.1.
+samtools accepts 496 of these cases, of which 493 are identical, apart from the notation of floating-point tags.
 
 | Cases | Difference |
 | ---: | --- |
 | 2 | Refused on purpose: no end-of-file container; writing with a header whose contig length is not the reference's. |
-| 1 | `MD` of a deletion of length zero |
-| 1 | `U` is written as `T`, and by samtools as `N`. |
+| 1 | The base `U` of a SAM file is written as `T`, and by samtools 1.16 as `N`. htslib changed to `T` in 1.22 (its pull request 1854), and this file is that change's test. No samtools that new was run. |
+
+A first comparison, of 314 cases, also differed in the `MD` of a deletion of length zero, to which htslib gives a `^` without bases. The reader now does the same, and the writer keeps a given tag for such a read.
+3,674 random reads with empty operations, ambiguous bases and ends beyond the contig then gave equal records in both directions; 193 of the first 3,000 had differed.
 
 ## Times
 

@@ -22,7 +22,7 @@ final class CramFeatureEncoder {
 
     /**
      * Returns whether every reader derives the same {@code mismatchTags}. They differ where the
-     * read passes the reference's end or shares an {@code N} with it.
+     * read passes the reference's end, shares an {@code N} with it, or has an empty deletion.
      *
      * @param bases all {@code N} if the record has none
      */
@@ -50,6 +50,7 @@ final class CramFeatureEncoder {
                     writeLength('D', DataSeries.DL_DeletionLength, readIndex, length);
                     int storedCount = fetchReference(reference, referenceIndex, length);
                     mismatchTags.addDeletion(referenceBases, storedCount);
+                    hasUnambiguousTags &= length > 0;
                 }
                 case 'N' -> writeLength('N', DataSeries.RS_RefSkip, readIndex, length);
                 case 'H' -> writeLength('H', DataSeries.HC_HardClip, readIndex, length);

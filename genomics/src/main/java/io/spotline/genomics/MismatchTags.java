@@ -40,15 +40,14 @@ final class MismatchTags {
         editDistance++;
     }
 
+    /** Like htslib, gives a deletion without bases its {@code ^}. */
     void addDeletion(byte[] referenceBases, int baseCount) {
-        if (baseCount > 0) {
-            mismatches.append(matchCount).append('^');
-            for (int index = 0; index < baseCount; index++) {
-                mismatches.append((char) referenceBases[index]);
-            }
-            matchCount = 0;
-            editDistance += baseCount;
+        mismatches.append(matchCount).append('^');
+        for (int index = 0; index < baseCount; index++) {
+            mismatches.append((char) referenceBases[index]);
         }
+        matchCount = 0;
+        editDistance += baseCount;
     }
 
     void addInsertion(int baseCount) {

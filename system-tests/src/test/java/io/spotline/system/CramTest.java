@@ -45,6 +45,20 @@ class CramTest extends GenomicFilesFixture {
     }
 
     @Test
+    void derivesTheTagsOfSamtoolsForAnEmptyDeletion() throws Exception {
+        runScript(
+                """
+                printf 'r\\t0\\tchr1\\t3\\t0\\t%s\\t*\\t0\\t0\\tACGT\\t*\\n' 2M0D2M 4M0D 1M0D1D3M |
+                    samtools view -T ref.fa -o reads.cram
+                """);
+
+        String lines = readCram(WHOLE_FILE);
+
+        assertThat(lines).contains("^0");
+        assertEqualLines(lines, "samtools view -T ref.fa reads.cram");
+    }
+
+    @Test
     void readsEachContainerOnceWhereverASplitStarts() throws Exception {
         runScript(
                 "samtools view -h sorted.bam | sed -n 1,37p | samtools view -T ref.fa -O cram,seqs_per_slice=2 -o reads.cram");
