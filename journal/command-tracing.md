@@ -94,6 +94,21 @@ That is -2.5%, 5.8%, 2.3% and 3.3%, so **the goal of 2% is probably missed by ab
 | `fstat` passes the filter | 176 stops instead of 251, and 28 ms instead of 31. Letting every call with `AT_EMPTY_PATH` pass is simpler, but would miss one that has a path. |
 | Polling `wait4` for 150 µs after each stop | 17 ms instead of 25. Rejected: it needs an idle core, which a busy worker lacks. |
 
+## No wait for a signal
+
+A task waited 200 ms in its slot, at its end and before each piece, in case a [shutdown signal](bugs/signalled-command-exits-with-zero.md) had shortened a command's output and had yet to reach the sentinel.
+The tracer sees every signal before its handler runs, so the wait is now omitted if all of these hold:
+
+| Condition | Otherwise |
+| --- | --- |
+| No signal but SIGCHLD was delivered | A handler can exit with 0. |
+| No process was killed, and all have exited | SIGKILL causes no stop, and a pipeline can ignore the status. |
+| No `sigpending`, `sigtimedwait` or `signalfd` | They report a blocked signal without a stop. |
+| The command is proven | The peer of a socket or FIFO can be signalled instead. |
+
+The task still sends a byte through the sentinel, which is `cat`, so a signal that was sent before the check is noticed without a wait.
+Releasing the slot during the wait would also serve untraced commands. It was not built: it helps only while another task is queued, and each stage's end would still be 200 ms later.
+
 ## Open
 
 - A stop costs about 100 µs in this VM, so a command that makes thousands of lookups in a short life, such as a Python start, takes three times as long.

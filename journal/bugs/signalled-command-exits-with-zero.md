@@ -5,6 +5,6 @@
 - Cause: The sentinel was closed as soon as a command had succeeded. Only failures waited for its signal.
 - Fix: One `SignalSentinel` runs from a task's first command until 200 ms after the task's work. Its signal also replaces an earlier
   failure, such as a truncated record. Waiting after each command would cost 200 ms per key of `pipeByKey`.
-- Cost: 200 ms per task that runs commands. A signal that reaches only the command, or the sentinel over 200 ms after the task's end, is not
+- Cost: 200 ms per task that runs commands, unless [tracing shows](../command-tracing.md#no-wait-for-a-signal) that they got no signal. A signal that reaches only the command, or the sentinel over 200 ms after the task's end, is not
   detected.
 - Test: `CommandIsolationTest.rejectsStatusZeroIfTheSignalReachesTheCommandFirst`

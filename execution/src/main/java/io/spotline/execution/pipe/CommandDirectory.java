@@ -173,6 +173,9 @@ final class CommandDirectory implements Closeable {
     /** Ends the input of the process, and returns only if it succeeds on intact side files. */
     void finishProcess() throws IOException {
         Objects.requireNonNull(process).finishProcess();
+        if (process.isUnsignalled()) {
+            getContext().task().recordUnsignalledCommand();
+        }
         close();
         verifySideFiles();
         recordDependencies();

@@ -51,6 +51,7 @@ final class CommandProcess implements Closeable {
     static final Duration IDLE_OUTPUT_TIMEOUT = Duration.ofMinutes(10);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration TRACER_END_TIMEOUT = Duration.ofMillis(5);
     // A background process can keep the command's stderr open.
     private static final Duration ERROR_COPY_TIMEOUT = Duration.ofSeconds(1);
     // A background process that only polls uses under 5% of a core. A tick is 10 ms.
@@ -227,6 +228,13 @@ final class CommandProcess implements Closeable {
             throw brokenPipe;
         }
         waitForSuccess();
+    }
+
+    /** Returns whether the finished command has provably received no signal. */
+    boolean isUnsignalled() {
+        // The tracer ends just after the program, unless a background process remains.
+        CommandSession.waitDespiteInterrupt(() -> process.waitForDescendants(TRACER_END_TIMEOUT));
+        return process.isUnsignalled();
     }
 
     Optional<ProcessExit> findExit() {

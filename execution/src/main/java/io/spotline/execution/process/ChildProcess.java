@@ -38,6 +38,7 @@ public final class ChildProcess implements Closeable {
     private static final int WAIT_OPTIONS = 0x60000000;
 
     private static final int STOPPED_STATUS = 0x7f;
+    private static final int SIGNAL_MASK = 0x7f;
 
     // struct rusage, as longs: two timevals, ru_maxrss in KiB, and 13 counters.
     private static final int USAGE_LONG_COUNT = 18;
@@ -51,6 +52,7 @@ public final class ChildProcess implements Closeable {
     private final CountDownLatch exitLatch = new CountDownLatch(1);
     private final CountDownLatch monitorEndLatch = new CountDownLatch(1);
     private volatile boolean isTraced;
+    private volatile boolean isUnsignalled;
     private volatile int leaderPid;
     private volatile int programPid;
     private volatile @Nullable ProcessExit exit;
@@ -153,6 +155,13 @@ public final class ChildProcess implements Closeable {
         return isTraced && monitorEndLatch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
+    /**
+     * Returns whether all descendants have exited, and a tracer has seen that none got a signal.
+     */
+    public boolean isUnsignalled() {
+        return isUnsignalled;
+    }
+
     public Optional<ProcessExit> findExit() {
         return Optional.ofNullable(exit);
     }
@@ -232,6 +241,7 @@ public final class ChildProcess implements Closeable {
             MemorySegment usage = arena.allocate(JAVA_LONG, USAGE_LONG_COUNT);
             long programPeakBytes = 0;
             Set<Integer> tracedStatuses = new HashSet<>();
+            boolean hasKilledProcess = false;
             while (true) {
                 int pid;
                 do {
@@ -241,6 +251,11 @@ public final class ChildProcess implements Closeable {
                 } while (pid == -Libc.EINTR);
                 int status = statusMemory.get(JAVA_INT, 0);
                 if (pid < 0) {
+                    isUnsignalled =
+                            isTraced
+                                    && tracer != null
+                                    && !hasKilledProcess
+                                    && tracer.excludesSignals();
                     return;
                 } else if (pid == leaderPid && exit == null) {
                     finishProcess(
@@ -250,6 +265,7 @@ public final class ChildProcess implements Closeable {
                 } else if (tracer != null) {
                     programPeakBytes = pid == programPid ? getPeakBytes(usage) : programPeakBytes;
                     tracedStatuses.add(convertStatus(status));
+                    hasKilledProcess |= (status & SIGNAL_MASK) != 0;
                     tracer.handleExit(pid);
                 }
             }
@@ -274,7 +290,7 @@ public final class ChildProcess implements Closeable {
     }
 
     private static int convertStatus(int waitStatus) {
-        int signal = waitStatus & 0x7f;
+        int signal = waitStatus & SIGNAL_MASK;
         return signal == 0 ? waitStatus >> 8 & 0xff : ProcessExit.SIGNAL_STATUS_BASE + signal;
     }
 

@@ -14,4 +14,7 @@ public interface ProcessTracer {
 
     /** Returns the signals that the processes have sent to each other so far. */
     Set<Integer> listSentSignals();
+
+    /** Returns whether no signal so far, except SIGKILL, can have affected the processes. */
+    boolean excludesSignals();
 }

@@ -22,11 +22,15 @@ final class SignalSentinel implements AutoCloseable {
         process = new ProcessBuilder("setsid", "cat").directory(workingDirectory.toFile()).start();
     }
 
-    /** Throws if the sentinel receives a signal before {@code SIGNAL_TIMEOUT} has passed. */
-    void checkNoSignal() throws IOException {
+    /**
+     * Throws if the sentinel has received a signal.
+     *
+     * @param waitsForSignal whether to wait {@code SIGNAL_TIMEOUT} for a further one
+     */
+    void checkNoSignal(boolean waitsForSignal) throws IOException {
         boolean wasInterrupted = Thread.interrupted();
         try {
-            if (process.waitFor(SIGNAL_TIMEOUT)) {
+            if ((waitsForSignal || !echoesByte()) && process.waitFor(SIGNAL_TIMEOUT)) {
                 throw new InterruptedIOException(
                         "a command was interrupted by signal %d to the worker's processes"
                                 .formatted(process.exitValue() - SIGNAL_STATUS_BASE));
@@ -38,6 +42,26 @@ final class SignalSentinel implements AutoCloseable {
             if (wasInterrupted) {
                 Thread.currentThread().interrupt();
             }
+        }
+    }
+
+    /** A process with a pending fatal signal makes no further system call. */
+    private boolean echoesByte() throws InterruptedException {
+        try {
+            process.getInputStream().readNBytes(process.getInputStream().available());
+            process.getOutputStream().write(0);
+            process.getOutputStream().flush();
+            for (int elapsedMillis = 0;
+                    process.getInputStream().available() == 0;
+                    elapsedMillis++) {
+                if (elapsedMillis == SIGNAL_TIMEOUT.toMillis()
+                        || process.waitFor(Duration.ofMillis(1))) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

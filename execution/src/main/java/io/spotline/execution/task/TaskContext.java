@@ -31,6 +31,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,10 @@ public final class TaskContext {
     private long positionCount;
     private long inputRecordCount;
     private @Nullable SignalSentinel signalSentinel;
-    private volatile boolean canSignalShortenOutput;
+
+    /** The number of commands whose output a signal can have shortened. */
+    private final AtomicInteger signalSensitiveCount = new AtomicInteger();
+
     private final List<Runnable> dependencyRecorders = new CopyOnWriteArrayList<>();
     private @Nullable SideOutputCollector sideOutput;
     private Supplier<Dependencies> digestFunctionReads = Dependencies::new;
@@ -302,7 +306,12 @@ public final class TaskContext {
     /** Call before each command. The task then fails if a signal reaches all processes. */
     public void startSignalSentinel() throws IOException {
         watchSignals();
-        canSignalShortenOutput = true;
+        signalSensitiveCount.incrementAndGet();
+    }
+
+    /** Call for such a command if it has provably received no signal, so that none is awaited. */
+    public void recordUnsignalledCommand() {
+        signalSensitiveCount.decrementAndGet();
     }
 
     /**
@@ -336,9 +345,10 @@ public final class TaskContext {
      * Throws unless the records so far are valid. Every piece, run and final result passes here.
      */
     private void checkResult() {
-        if (signalSentinel != null && (canSignalShortenOutput || firstFailure != null)) {
+        if (signalSentinel != null) {
             try {
-                signalSentinel.checkNoSignal();
+                signalSentinel.checkNoSignal(
+                        signalSensitiveCount.get() > 0 || firstFailure != null);
             } catch (IOException signal) {
                 if (firstFailure == null || !environment.isCancelled()) {
                     // An earlier failure, such as a truncated record, can be the signal's effect.

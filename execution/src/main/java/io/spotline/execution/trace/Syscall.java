@@ -44,6 +44,7 @@ record Syscall(Operation operation, int pathIndex, boolean hasDirectory) {
         SECCOMP,
         PTRACE,
         KILL,
+        READ_SIGNAL,
         UNOBSERVABLE
     }
 
@@ -87,6 +88,8 @@ record Syscall(Operation operation, int pathIndex, boolean hasDirectory) {
         addDescriptorCalls(Operation.SECCOMP, 317);
         addDescriptorCalls(Operation.PTRACE, 101);
         addDescriptorCalls(Operation.KILL, 62);
+        // rt_sigpending, rt_sigtimedwait and signalfd, which get a blocked signal without a stop
+        addDescriptorCalls(Operation.READ_SIGNAL, 127, 128, 282, 289);
         // System V and POSIX IPC, keys, the kernel's log, file events, other processes and BPF
         addDescriptorCalls(
                 Operation.UNOBSERVABLE,

@@ -48,6 +48,7 @@ final class SyscallDecoder {
     private final AccessRecorder recorder;
     private final boolean hasSandbox;
     private int executionCount;
+    private boolean hasReadSignals;
 
     SyscallDecoder(Ptrace ptrace, AccessRecorder recorder, boolean hasSandbox) {
         this.ptrace = ptrace;
@@ -61,6 +62,11 @@ final class SyscallDecoder {
         if (recorder.isProven()) {
             recordExecution(pid, Path.of("/proc/" + pid, "exe"));
         }
+    }
+
+    /** Is complete only while the recorder {@link AccessRecorder#isProven}. */
+    boolean hasReadSignals() {
+        return hasReadSignals;
     }
 
     /** Returns what needs the call's result, if anything does. */
@@ -249,6 +255,7 @@ final class SyscallDecoder {
             case CONNECT, BIND -> {
                 return decodeSocketAddress(pid, operation, arguments[1], (int) arguments[2]);
             }
+            case READ_SIGNAL -> hasReadSignals = true;
             case SECCOMP -> {
                 if ((arguments[1] & SECCOMP_FILTER_FLAG_NEW_LISTENER) != 0) {
                     recorder.markUnproven("its command has emulated system calls");

@@ -17,6 +17,7 @@ final class Tracer implements ProcessTracer {
     private static final int EVENT_SECCOMP = 7;
     private static final int EVENT_STOP = 128;
     private static final int SIGTRAP = 5;
+    private static final int SIGCHLD = 17;
 
     private final Ptrace ptrace = new Ptrace();
     private final IgnoredSignals ignoredSignals = new IgnoredSignals(ptrace);
@@ -24,6 +25,7 @@ final class Tracer implements ProcessTracer {
     private final Set<Integer> sentSignals = new HashSet<>();
     private final AccessRecorder recorder;
     private final SyscallDecoder decoder;
+    private boolean hasDeliveredSignal;
 
     Tracer(AccessRecorder recorder, boolean hasSandbox) {
         this.recorder = recorder;
@@ -57,6 +59,7 @@ final class Tracer implements ProcessTracer {
             return;
         }
         boolean isSignal = event == 0 && signal != Ptrace.SYSCALL_STOP_SIGNAL;
+        hasDeliveredSignal |= isSignal && signal != SIGCHLD;
         synchronized (recorder) {
             try {
                 recorder.beginStop(pid);
@@ -118,6 +121,14 @@ final class Tracer implements ProcessTracer {
     @Override
     public Set<Integer> listSentSignals() {
         return Set.copyOf(sentSignals);
+    }
+
+    /** An unproven command can have a peer outside its descendants, which a signal also ends. */
+    @Override
+    public boolean excludesSignals() {
+        synchronized (recorder) {
+            return !hasDeliveredSignal && !decoder.hasReadSignals() && recorder.isProven();
+        }
     }
 
     @Override

@@ -19,6 +19,7 @@ import io.spotline.execution.trace.CommandObserver;
 import io.spotline.protocol.message.FailureKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -155,6 +156,38 @@ class CommandIsolationTest {
         assertThat(process.findExit().orElseThrow().status()).isEqualTo(137);
         Path executable = Path.of("/proc", Files.readString(pidFile).strip(), "exe");
         waitUntil("the orphan has exited", () -> !Files.exists(executable));
+    }
+
+    /** Only the first script may spare its task the wait for a signal to the other processes. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '#',
+            quoteCharacter = '`',
+            value = {
+                "true  # true  # echo a | cat; false; exit 0",
+                "false # false # echo a | cat",
+                "false # true  # trap 'exit 0' TERM; kill $$",
+                "false # true  # sh -c 'kill -KILL $$' | cat",
+                "false # true  # perl -MPOSIX -e 'sigprocmask(SIG_BLOCK, POSIX::SigSet->new(15)); kill 15, $$; sigpending(POSIX::SigSet->new)'",
+                "false # true  # perl -MSocket -e 'socket(S, AF_UNIX, SOCK_DGRAM, 0)'"
+            })
+    void provesTheAbsenceOfSignalsOnlyByTracing(
+            boolean isUnsignalled, boolean isTraced, String script) throws Exception {
+        CommandObserver observer =
+                new CommandObserver(new DependencyDigester(""), List.of(directory), false);
+        try (ChildProcess process =
+                new ChildProcess(
+                        List.of("sh", "-c", script),
+                        System.getenv(),
+                        directory,
+                        isTraced ? observer.createTracer() : null)) {
+            process.executeProgram();
+
+            assertThat(process.waitForExit(Duration.ofMinutes(1))).isTrue();
+            assertThat(process.waitForDescendants(Duration.ofMinutes(1))).isEqualTo(isTraced);
+            assertThat(process.findExit().orElseThrow().status()).isZero();
+            assertThat(process.isUnsignalled()).isEqualTo(isUnsignalled);
+        }
     }
 
     @Test

@@ -92,6 +92,11 @@ class TracerTest {
         }
 
         @Override
+        public boolean excludesSignals() {
+            return tracer.excludesSignals();
+        }
+
+        @Override
         public void handleExit(int pid) {
             tracer.handleExit(pid);
         }
