@@ -11,11 +11,14 @@ import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.PlanningError;
 import io.spotline.protocol.message.PlanningReply;
 import io.spotline.protocol.message.QueryExplanation;
+import io.spotline.protocol.message.QueryResult;
 import io.spotline.protocol.message.ResultColumn;
 import io.spotline.protocol.message.SqlQuery;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.object.StorageUris;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -145,6 +148,54 @@ class PlanningTest extends SingleMemberFixture {
         return parseReply(submission.get(), JobReport.newBuilder()).getJobId();
     }
 
+    private static Path findWritableFile(Path result, String name) throws IOException {
+        try (Stream<Path> files = Files.walk(result)) {
+            Path file = files.filter(path -> path.toString().contains(name)).collect(onlyElement());
+            assertThat(file.toFile().setWritable(true)).isTrue();
+            return file;
+        }
+    }
+
+    /** Extends the first part as a sparse file, and records its length in the manifest. */
+    private static void resizeFirstPart(Path result, long length) throws IOException {
+        try (var part =
+                new RandomAccessFile(findWritableFile(result, "part-00000").toFile(), "rw")) {
+            part.setLength(length);
+        }
+        Path manifest = findWritableFile(result, "_manifest.json");
+        Files.writeString(
+                manifest,
+                Files.readString(manifest)
+                        .replaceFirst("\"length\": \\d+", "\"length\": " + length));
+    }
+
+    /** The second part has 2 bytes, so only the sum of the lengths exceeds the limit. */
+    @Test
+    void refusesAResultAboveFourGibibytes() throws Exception {
+        try (ScriptedWorker worker = connectPlanner(1, 0)) {
+            String jobId = submitQuery(worker);
+            worker.completeTasks(2);
+            Path result = StorageUris.getPath(group.waitForJobEnd(jobId).getOutputUri());
+            String path = "/v1/jobs/" + jobId + "/result";
+
+            resizeFirstPart(result, (4L << 30) - 2);
+            assertThat(
+                            parseReply(group.callLeader("GET", path), QueryResult.newBuilder())
+                                    .getFileLengthsList())
+                    .containsExactly((4L << 30) - 2, 2L);
+
+            resizeFirstPart(result, (4L << 30) - 1);
+            for (String suffix : List.of("", "/0", "/1")) {
+                assertError(
+                        group.callLeader("GET", path + suffix),
+                        "limit_exceeded",
+                        "4294967297 bytes, which exceeds the limit of 4294967296; write it with COPY");
+            }
+            assertThat(group.callLeader("DELETE", path).statusCode()).isEqualTo(200);
+            assertThat(result).doesNotExist();
+        }
+    }
+
     /** The offset 0 gives a whole file, and the offset 1 only a part of it. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
@@ -153,13 +204,7 @@ class PlanningTest extends SingleMemberFixture {
             String jobId = submitQuery(worker);
             worker.completeTasks(2);
             Path result = StorageUris.getPath(group.waitForJobEnd(jobId).getOutputUri());
-            try (Stream<Path> files = Files.walk(result)) {
-                Path part =
-                        files.filter(file -> file.toString().contains("part-00001"))
-                                .collect(onlyElement());
-                assertThat(part.toFile().setWritable(true)).isTrue();
-                Files.writeString(part, "7\n");
-            }
+            Files.writeString(findWritableFile(result, "part-00001"), "7\n");
 
             String path = "/v1/jobs/" + jobId + "/result/%d?offset=" + offset;
             assertThat(group.callLeader("GET", path.formatted(0)).body())
