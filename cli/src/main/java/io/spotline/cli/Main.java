@@ -1,6 +1,7 @@
 package io.spotline.cli;
 
 import io.spotline.cli.client.ClientWarmUp;
+import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.cli.command.CommandLines;
 import io.spotline.cli.error.ExitCode;
 import java.util.Locale;
@@ -27,7 +28,7 @@ public final class Main {
         if (!subcommandName.equals("sql")) {
             return CommandLines.createCommandLine(subcommandName);
         }
-        ClientWarmUp warmUp = new ClientWarmUp();
+        ClientWarmUp warmUp = new ClientWarmUp(LocalCluster::initializeDescriptorParser);
         return CommandLines.createCommandLine(subcommandName)
                 .setExecutionStrategy(
                         parsed -> {

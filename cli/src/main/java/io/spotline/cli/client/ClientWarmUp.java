@@ -3,6 +3,7 @@ package io.spotline.cli.client;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
+import io.spotline.protocol.message.ApiError;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.SubmitRequest;
 import java.net.http.HttpClient;
@@ -13,7 +14,6 @@ import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
-import org.slf4j.LoggerFactory;
 
 /**
  * Initializes the libraries of the first requests while the main thread parses the command line.
@@ -22,12 +22,12 @@ import org.slf4j.LoggerFactory;
 public final class ClientWarmUp {
     private final List<Thread> threads;
 
-    public ClientWarmUp() {
+    public ClientWarmUp(Runnable otherInitializer) {
         threads =
                 Stream.<Runnable>of(
                                 ClientWarmUp::initializeHttp,
                                 ClientWarmUp::initializeJson,
-                                LoggerFactory::getILoggerFactory)
+                                otherInitializer)
                         .map(Thread.ofPlatform().daemon()::start)
                         .toList();
     }
@@ -64,6 +64,8 @@ public final class ClientWarmUp {
         request.getOptionsBuilder();
         try {
             JsonFormat.printer().print(request);
+            // The reply of a follower.
+            JsonFormat.printer().print(ApiError.getDefaultInstance());
             JsonFormat.parser()
                     .merge(
                             JsonFormat.printer().alwaysPrintFieldsWithNoPresence().print(report),

@@ -184,6 +184,10 @@ record ClusterDescriptor(
         return false;
     }
 
+    static void initializeParser() {
+        var _ = GSON.fromJson("{}", ClusterDescriptor.class);
+    }
+
     static ClusterDescriptor readDescriptor(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
         ClusterDescriptor descriptor;

@@ -5,14 +5,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The data directories of a local cluster's processes, and their shared temporary directory. */
 final class ClusterDisks {
     private static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
     private static final long MIN_FREE_MEMORY_DIRECTORY_BYTES = 2L << 30;
-    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterDisks.class);
 
     private final Path clusterDirectory;
     private Path coordinatorDisksDirectory;
@@ -65,7 +63,9 @@ final class ClusterDisks {
             LocalFiles.deleteTree(trashDirectory);
         } catch (IOException e) {
             // Stopping the cluster deletes the same directory, possibly at this moment.
-            LOGGER.debug("Cannot delete {}", trashDirectory, e);
+            // A static logger would make every client of a local cluster initialize SLF4J.
+            LoggerFactory.getLogger(ClusterDisks.class)
+                    .debug("Cannot delete {}", trashDirectory, e);
         }
     }
 }

@@ -8,6 +8,7 @@ import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.CoordinatorStatus;
+import io.spotline.protocol.security.ClientCredentials;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.object.LocalFiles;
@@ -141,6 +142,11 @@ public final class LocalCluster implements AutoCloseable {
         }
         return new LocalCluster(
                 directory.toRealPath(), ClusterDescriptor.readDescriptor(directory), null);
+    }
+
+    /** Does the reflection of the first {@link #attachCluster} in advance. */
+    public static void initializeDescriptorParser() {
+        ClusterDescriptor.initializeParser();
     }
 
     public static boolean isClusterDirectory(Path directory) {
@@ -303,7 +309,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public ApiClient createClient(Duration retryTimeout) throws IOException {
-        return new ApiClient(getCoordinatorAddresses(), loadCredentials(), retryTimeout);
+        return new ApiClient(
+                getCoordinatorAddresses(),
+                ClientCredentials.loadDirectory(Path.of(descriptor.credentialsDirectory())),
+                retryTimeout);
     }
 
     public Credentials loadCredentials() throws IOException {
