@@ -22,7 +22,7 @@ final class EmbeddedRecords {
     }
 
     /** A reader may load bytes after a record. They are zero, since they are part of digests. */
-    static byte[] copyPadded(ByteWriter writer) {
+    private static byte[] copyPadded(ByteWriter writer) {
         byte[] bytes = new byte[writer.getPosition() + Bytes.PADDING_BYTES];
         System.arraycopy(writer.getBuffer(), 0, bytes, 0, writer.getPosition());
         return bytes;

@@ -3,16 +3,16 @@ package io.spotline.execution.plan;
 import io.spotline.api.Dataset;
 import io.spotline.api.Emitter;
 import io.spotline.api.KeyedDataset;
+import io.spotline.format.codec.Bytes;
 import io.spotline.format.codec.Codecs;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 
 /**
  * An interval join from other operators. The right rows of each key form a tree of {@link
- * IntervalNode}s, in which each left row finds the leaves that it may overlap. All of those but the
+ * IntervalNodes}, in which each left row finds the leaves that it may overlap. All of those but the
  * last have a match, so the work is linear in the input and the result. Either the whole tree is
  * broadcast, or only its upper levels, and an ordinary join, which divides frequent keys, brings
  * the left rows to the leaves.
@@ -26,7 +26,7 @@ record OverlapJoin<T, U, R>(
     record Side<T>(
             Class<T> type, ToLongFunction<? super T> getStart, ToLongFunction<? super T> getEnd) {}
 
-    record Leaf(long index, IntervalNode node) {}
+    record Leaf(long index, byte[] node) {}
 
     /** {@code firstRow} supplies the key. */
     record Bounds(long leafIndex, long minStart, long maxEnd, byte[] firstRow) {}
@@ -37,42 +37,29 @@ record OverlapJoin<T, U, R>(
 
     <K> Dataset<R> addBroadcastJoin(GraphKeyedDataset<K, T> left, GraphKeyedDataset<K, U> right) {
         Function<? super T, ? extends K> getLeftKey = left.key.getKey();
-        Dataset<IntervalNode> tree =
+        Dataset<byte[]> tree =
                 sortRows(right)
                         .groupByKey(
-                                IntervalNode.class,
+                                byte[].class,
                                 (_, rows, output) -> {
-                                    IntervalNode.TreeBuilder builder =
-                                            new IntervalNode.TreeBuilder(output);
+                                    IntervalNodes.TreeBuilder builder =
+                                            new IntervalNodes.TreeBuilder(output);
                                     cutLeaves(rows, builder::emitLeaf);
                                     builder.finishTree();
                                 });
         return left.dataset.flatMapWithLookup(
-                keyByRow(tree, IntervalNode::rows, right),
+                keyByRow(tree, IntervalNodes::copyKeyRow, right),
                 resultType,
-                (row, table, output) -> {
-                    List<IntervalNode> nodes = table.getAll(getLeftKey.apply(row));
-                    if (!nodes.isEmpty()) {
-                        long start = leftSide.getStart.applyAsLong(row);
-                        long end = leftSide.getEnd.applyAsLong(row);
-                        visitLeaves(
-                                nodes,
-                                nodes.getLast(),
-                                start,
-                                end,
-                                index ->
-                                        emitMatches(
-                                                row, start, end, nodes.get((int) index), output));
-                    }
-                });
+                (row, table, output) ->
+                        emitMatches(row, table.getAll(getLeftKey.apply(row)), output));
     }
 
     <K> Dataset<R> addShuffledJoin(GraphKeyedDataset<K, T> left, GraphKeyedDataset<K, U> right) {
         Function<? super T, ? extends K> getLeftKey = left.key.getKey();
         Dataset<Leaf> leaves =
                 sortRows(right)
-                        .<IntervalNode>groupByKey(
-                                IntervalNode.class, (_, rows, output) -> cutLeaves(rows, output))
+                        .<byte[]>groupByKey(
+                                byte[].class, (_, rows, output) -> cutLeaves(rows, output))
                         .mapWithIndex(Leaf.class, Leaf::new);
         Dataset<Bounds> bounds =
                 leaves.map(
@@ -80,16 +67,15 @@ record OverlapJoin<T, U, R>(
                         leaf ->
                                 new Bounds(
                                         leaf.index,
-                                        leaf.node.getMinStart(),
-                                        leaf.node.getMaxEnd(),
-                                        leaf.node.copyFirstRow()));
-        Dataset<IntervalNode> tree =
+                                        IntervalNodes.getMinStart(leaf.node),
+                                        IntervalNodes.getMaxEnd(leaf.node),
+                                        IntervalNodes.copyKeyRow(leaf.node)));
+        Dataset<byte[]> tree =
                 keyByRow(bounds, Bounds::firstRow, right)
-                        .groupByKey(
-                                IntervalNode.class, (_, items, output) -> buildTree(items, output));
+                        .groupByKey(byte[].class, (_, items, output) -> buildTree(items, output));
         return left.dataset
-                .<K, IntervalNode, Probe>flatMapWithLookup(
-                        keyByRow(tree, IntervalNode::rows, right),
+                .<K, byte[], Probe>flatMapWithLookup(
+                        keyByRow(tree, IntervalNodes::copyKeyRow, right),
                         Probe.class,
                         (row, table, output) ->
                                 emitProbes(row, table.getAll(getLeftKey.apply(row)), output))
@@ -100,7 +86,13 @@ record OverlapJoin<T, U, R>(
                         (candidate, output) -> {
                             Probe probe = candidate.probe;
                             T row = EmbeddedRecords.decodeRecord(leftSide.type, probe.row, 0);
-                            emitMatches(row, probe.start, probe.end, candidate.leaf.node, output);
+                            IntervalNodes.visitOverlaps(
+                                    List.of(),
+                                    candidate.leaf.node,
+                                    0,
+                                    probe.start,
+                                    probe.end,
+                                    createMatchVisitor(row, output));
                         });
     }
 
@@ -119,58 +111,50 @@ record OverlapJoin<T, U, R>(
                                         rightSide.type, getRow.apply(item), 0)));
     }
 
-    private void cutLeaves(Iterable<U> rows, Emitter<IntervalNode> output) {
-        IntervalNode.cutLeaves(rows, rightSide, Codecs.getCodec(rightSide.type), output);
+    private void cutLeaves(Iterable<U> rows, Emitter<byte[]> output) {
+        IntervalNodes.cutLeaves(rows, rightSide, Codecs.getCodec(rightSide.type), output);
     }
 
-    private static void buildTree(Iterable<Bounds> leaves, Emitter<IntervalNode> output) {
-        IntervalNode.TreeBuilder builder = new IntervalNode.TreeBuilder(output);
+    private static void buildTree(Iterable<Bounds> leaves, Emitter<byte[]> output) {
+        IntervalNodes.TreeBuilder builder = new IntervalNodes.TreeBuilder(output);
         leaves.forEach(
                 leaf -> builder.addLeaf(leaf.minStart, leaf.maxEnd, leaf.leafIndex, leaf.firstRow));
         builder.finishTree();
     }
 
-    private void emitProbes(T row, List<IntervalNode> nodes, Emitter<Probe> output) {
+    private void emitMatches(T row, List<byte[]> nodes, Emitter<R> output) {
         if (!nodes.isEmpty()) {
             long start = leftSide.getStart.applyAsLong(row);
             long end = leftSide.getEnd.applyAsLong(row);
-            visitLeaves(
+            IntervalNodes.visitOverlaps(
+                    nodes, nodes.getLast(), 0, start, end, createMatchVisitor(row, output));
+        }
+    }
+
+    private void emitProbes(T row, List<byte[]> nodes, Emitter<Probe> output) {
+        if (!nodes.isEmpty()) {
+            long start = leftSide.getStart.applyAsLong(row);
+            long end = leftSide.getEnd.applyAsLong(row);
+            IntervalNodes.visitOverlaps(
                     nodes,
                     nodes.getLast(),
+                    1,
                     start,
                     end,
-                    index ->
+                    (node, offset) ->
                             output.emit(
                                     new Probe(
-                                            index,
+                                            Bytes.getLong(node, offset),
                                             start,
                                             end,
                                             EmbeddedRecords.encodeRecord(leftSide.type, row))));
         }
     }
 
-    private static void visitLeaves(
-            List<IntervalNode> nodes,
-            IntervalNode node,
-            long start,
-            long end,
-            LongConsumer visitLeaf) {
-        for (int index = 0; (index = node.findOverlap(index, start, end)) >= 0; index++) {
-            if (node.level() == 1) {
-                visitLeaf.accept(node.getReference(index));
-            } else {
-                visitLeaves(
-                        nodes, nodes.get((int) node.getReference(index)), start, end, visitLeaf);
-            }
-        }
-    }
-
-    private void emitMatches(T row, long start, long end, IntervalNode leaf, Emitter<R> output) {
-        for (int index = 0; (index = leaf.findOverlap(index, start, end)) >= 0; index++) {
-            U match =
-                    EmbeddedRecords.decodeRecord(
-                            rightSide.type, leaf.rows(), leaf.getRowOffset(index));
-            output.emit(function.apply(row, match));
-        }
+    private IntervalNodes.EntryVisitor createMatchVisitor(T row, Emitter<R> output) {
+        return (leaf, offset) ->
+                output.emit(
+                        function.apply(
+                                row, EmbeddedRecords.decodeRecord(rightSide.type, leaf, offset)));
     }
 }
