@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,11 @@ class MonitoringTest extends SingleMemberFixture {
         final List<JobReport> acceptedJobs = new CopyOnWriteArrayList<>();
         final List<JobReport> refusedJobs = new CopyOnWriteArrayList<>();
         volatile int status = 204;
+
+        /** While set, requests get no reply, and their connections stay open. */
+        volatile boolean isStalled;
+
+        final AtomicInteger stalledRequestCount = new AtomicInteger();
 
         private final HttpServer server;
 
@@ -49,6 +55,10 @@ class MonitoringTest extends SingleMemberFixture {
         }
 
         private void handleRequest(HttpExchange exchange) throws IOException {
+            if (isStalled) {
+                stalledRequestCount.incrementAndGet();
+                return;
+            }
             try (exchange) {
                 int replyStatus = status;
                 JobReport.Builder job = JobReport.newBuilder();
@@ -98,6 +108,25 @@ class MonitoringTest extends SingleMemberFixture {
 
             assertThat(receiver.awaitJobIds(3)).containsExactly(first, second, third);
             assertThat(receiver.acceptedJobs).allMatch(job -> job.getState().equals("cancelled"));
+        }
+    }
+
+    @Test
+    void stalledReceiverBlocksNeitherJobsNorARestart() throws Exception {
+        try (Receiver receiver = new Receiver(LONG_STALL_TIME)) {
+            receiver.isStalled = true;
+            String first = runCancelledJob("a");
+            waitUntil("a request stalls", () -> receiver.stalledRequestCount.get() > 0);
+            String second = runCancelledJob("b");
+
+            restartCoordinator();
+            int requestCount = receiver.stalledRequestCount.get();
+            waitUntil(
+                    "the next leader's request stalls",
+                    () -> receiver.stalledRequestCount.get() > requestCount);
+            receiver.isStalled = false;
+
+            assertThat(receiver.awaitJobIds(2)).containsExactly(first, second);
         }
     }
 

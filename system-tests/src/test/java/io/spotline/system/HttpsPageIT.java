@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The page at an address that is not loopback, in a private network namespace. */
+/** The page and named tokens at an address that is not loopback, in a private network namespace. */
 class HttpsPageIT {
     private static final CoordinatorAddress ADDRESS = new CoordinatorAddress("192.0.2.1", 7400);
 
@@ -59,8 +59,29 @@ class HttpsPageIT {
             assertThat(browser.getRequestedUrls())
                     .isNotEmpty()
                     .allMatch(url -> url.startsWith("https://" + ADDRESS));
+            checkNamedToken(directory, leaderId);
         } finally {
             coordinator.destroyForcibly().waitFor();
         }
+    }
+
+    /** The user's credentials have the CA certificate, but no node key. */
+    private static void checkNamedToken(Path directory, String leaderId) throws Exception {
+        Launcher admin = createClient(directory, "credentials");
+        Launcher viewer = createClient(directory, "viewer");
+        admin.checkCommand("token", "create", "viewer", "viewer", "--role=read");
+
+        assertThat(viewer.checkCommand("cluster", "status").output()).contains(leaderId);
+        assertThat(viewer.runCommand("token", "list").expectExitCode(9).errors())
+                .contains("role admin");
+        admin.checkCommand("token", "revoke", "viewer");
+        assertThat(viewer.runCommand("cluster", "status").expectExitCode(9).errors())
+                .contains("revoked");
+    }
+
+    private static Launcher createClient(Path directory, String credentialsName) {
+        return new Launcher(directory)
+                .setVariable("SPOTLINE_COORDINATORS", ADDRESS.toString())
+                .setVariable("SPOTLINE_CREDENTIALS", directory.resolve(credentialsName).toString());
     }
 }

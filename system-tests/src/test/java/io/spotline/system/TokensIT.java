@@ -79,6 +79,18 @@ class TokensIT {
                     "--wait");
             assertThat(ann.runCommand("cache", "delete", "numbers").expectExitCode(9).errors())
                     .contains("belongs to bob");
+
+            ann.checkCommand(
+                    "submit",
+                    cluster.jobsJar,
+                    NumberBranchesJob.class.getName(),
+                    "--cache=numbers",
+                    "--output=shared",
+                    "--wait");
+            assertThat(ann.runCommand("cache", "delete", "numbers").expectExitCode(9).errors())
+                    .as("a later user does not become the owner")
+                    .contains("belongs to bob");
+            admin.checkCommand("cache", "delete", "numbers");
         }
     }
 }
