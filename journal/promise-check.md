@@ -463,6 +463,14 @@ Each occurred once, at a load average near 200 on 32 cores, and had no wrong out
 | `RaftStorageFaultTest.restartsRaftServersAfterFailedLogWrites`, at 8775e005 | The members recovered the group from the decision log before a restart of their Raft servers had helped. The job survived. |
 | `create-cache`, at 7c8a20b2 | It hung for 13 minutes, apparently waiting for its SQL client after a worker's planned restart. |
 
+The histories of the first three were not kept, so these causes come from reading. None of the failures has been reproduced.
+
+| Where | Probable cause | Change |
+| --- | --- | --- |
+| 23008, and 7741 below | A leader that resumes from a pause ran a scheduling pass before it had read its sockets, and duplicated finished tasks as stragglers. On 1856df2f, 94 pauses of all coordinators in nine runs did not show it. | `PauseDetector`: after 0.5 s without CPU time, the loop waits a quarter of that time, at most 0.5 s, before its next pass. Only the detector is tested. |
+| 14003 | The check allows 4 s. A silent worker is lost after 13 ticks of 0.25 s with a fixed delay, so 60 ms of lateness per tick exceed it. The report then waited up to 0.1 s for housekeeping. | A report shows the shortage at once. The ticks stay, because a starved leader that read a clock would drop healthy workers. |
+| `RaftStorageFaultTest` | The group recovers itself after 20 s without a commit, and restarts its servers after 5 s, then 10 s. On a starved machine the restarts can take longer than that. | None. Both repairs are safe, and the test requires the cheaper one. |
+
 ## Campaigns up to release 0.4.0
 
 **At `227a95b9` and `f1861224`, 58 of 60 runs of new seeds passed, and none had wrong output** (measured on 32 cores, at load averages of up to 325).
@@ -507,3 +515,10 @@ At 33a45895, at load averages of 80 to 150, seeds 23020 and 23039 (only coordina
 In 23023, `recover` lost the last second of a job's records, and the job was cancelled 0.9 s after its workers had registered again. It reported 0.04 s of compute time, where the task log shows at least 0.08 s.
 The leader had counted only the results that the workers still held; that is [fixed](bugs/compute-time-counted-twice-or-omitted.md), and the check is unchanged.
 The first guess, that they arrived as inventories without times, was wrong: those cover only stages that the new leader knows as completed.
+
+## An exclusion that vanished from a report
+
+Seed 23115 failed `failed_branches` at 1856df2f. A leader that `recover` was stopping answered one request without its scheduler, from the accounting record, which has no exclusions.
+Such a report now takes them from the job's logged records (`SchedulerFailureTest.reportsAnExcludedBranchWhileNoSchedulerHasTheJob`).
+By reading, a final report could also lack an exclusion that was logged between its creation and its commit. The state machine adds those, as it does for checkpoints
+(`MetadataStateTest.keepsExclusionsThatOvertakeTheEnd`).

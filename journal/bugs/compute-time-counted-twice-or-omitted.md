@@ -38,8 +38,9 @@ and so does the unclaimed time. The history of 23023 was not kept, so the cause 
 | `keepsDiscardedAttemptsThatOnlyAShortLivedLeaderHasSeen` | 20 s | 30 s |
 | `countsDiscardedAttemptsOnceAfterTheGracePeriod`, running and ended | 20 s and 55 s | 35 s |
 
-By reading, one case remains. A worker forgets its slot periods with the job. If it does so for an end that `recover` then loses, or for a leader that dies before its next accounting,
-the tasks since the last logged accounting are omitted, as if the worker had died. Delaying each end until it is logged would cover the first half, but would keep a failed job's tasks and files during a store outage.
+By reading, a worker also forgot its slot periods with the job. That lost the same time if `recover` dropped the job's unlogged end, or if the leader died just after the discard. A registration now has the
+periods of the worker's last eight deleted jobs (`countsTheAttemptsOfAJobWhoseEndARecoveryHasLost`, `countsADeletedJobOnceAfterItsDiscard`).
+Delaying each end until it is logged would have covered only the first case, and would keep a failed job's tasks and files during a store outage.
 
 **No fix exists: a failed or cancelled job omits the tasks of a worker that is cut off at its end** (checker seed 21009; `countsATaskWhoseWorkerIsSilentWhenTheJobFails`).
 Take two runs in which the leader sends a lease and the job then fails. In the first, the worker dies before it gets the lease. In the second, it gets the lease, is cut off, and runs the task.
@@ -54,4 +55,4 @@ A cumulative meter on each worker would be exact, but needs a replicated reading
 
 The first fix of the wall time took it from the replicated accounting alone. The checker's seed 31 then saw it fall after a recovery, until the first accounting.
 
-**Cost:** a registration grows by up to 256 attempts and 256 slot periods per job.
+**Cost:** a registration grows by up to 256 attempts and 256 slot periods per job, and by 256 slot periods for each of eight deleted jobs.

@@ -26,6 +26,7 @@ import io.spotline.protocol.transport.Inventories;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.worker.attempt.TaskAttempt;
 import io.spotline.worker.disk.PartitionId;
+import io.spotline.worker.job.DeletedJobs;
 import io.spotline.worker.job.DiskMonitor;
 import io.spotline.worker.job.PauseMeter;
 import io.spotline.worker.job.TaskServices;
@@ -60,6 +61,7 @@ public final class CommandDispatcher {
     private final DiskMonitor diskMonitor;
     private final RetainedFiles retainedFiles;
     private final PauseMeter pauseMeter = new PauseMeter(System.nanoTime());
+    private final DeletedJobs deletedJobs = new DeletedJobs();
     private final Map<Long, WorkerJob> jobsById = new LinkedHashMap<>();
     private final Map<Long, TaskAttempt> attemptsById = new LinkedHashMap<>();
     private final Map<Long, PartitionTransfer> transfersById = new HashMap<>();
@@ -121,6 +123,7 @@ public final class CommandDispatcher {
         attemptsById.values().forEach(attempt -> registration.addTasks(attempt.describeTask()));
         jobsById.values().forEach(job -> job.getOutOfMemoryReports().describeTasks(registration));
         jobsById.values().forEach(job -> job.getEndedAttempts().describeAttempts(registration));
+        deletedJobs.describeJobs(registration);
     }
 
     /** Reports the end of the failed attempts that {@link #describeState} has listed. */
@@ -247,6 +250,7 @@ public final class CommandDispatcher {
             return;
         }
         job.endJob();
+        deletedJobs.addJob(job.getEndedAttempts());
         services.shardSender().removeJob(jobId);
         for (Map.Entry<Long, TaskAttempt> entry : Map.copyOf(attemptsById).entrySet()) {
             if (entry.getValue().getJob() == job) {

@@ -178,6 +178,22 @@ class LeaderSessionTest extends TestCluster {
     }
 
     @Test
+    void registersTheSlotPeriodsOfADeletedJob() throws Exception {
+        Node node = startNode();
+        runSourceTask(node, 0, LINES);
+        node.session().sendMessage(LeaderMessage.newBuilder().addEndedJobIds(JOB_ID));
+        node.session().connection().close();
+
+        Registration registration = leader.acceptRegistration(2).registration();
+
+        assertThat(registration.getJobIdsList()).isEmpty();
+        assertThat(registration.getSlotPeriodsList()).isEmpty();
+        assertThat(registration.getDeletedJobSlotPeriodsList())
+                .singleElement()
+                .matches(periods -> periods.getJobId() == JOB_ID && periods.getSlotMicros(0) > 0);
+    }
+
+    @Test
     void registersAgainWithExactStateAndKeepsTasks() throws Exception {
         Node node = startNode();
         PartitionInfo partition = runSourceTask(node, 0, LINES);

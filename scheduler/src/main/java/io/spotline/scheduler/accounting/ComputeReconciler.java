@@ -112,6 +112,12 @@ public final class ComputeReconciler {
             @Nullable WorkerLoss loss,
             Registration registration,
             Runnable adoption) {
+        // The worker has deleted a job for records that were lost, such as its end.
+        if (registration.getDeletedJobSlotPeriodsList().stream()
+                .anyMatch(periods -> jobsById.containsKey(periods.getJobId()))) {
+            countDiscardedAttempts(
+                    registration.toBuilder().clearTasks().clearSlotPeriods().build(), () -> {});
+        }
         Map<JobRun, Double> recomputedSecondsByJob = new LinkedHashMap<>();
         jobsById.values()
                 .forEach(
@@ -239,10 +245,14 @@ public final class ComputeReconciler {
             return;
         }
         hasUnproposedRegistration = true;
+        Registration discarded =
+                registration.toBuilder()
+                        .addAllSlotPeriods(registration.getDeletedJobSlotPeriodsList())
+                        .build();
         Map<JobRun, Double> resultSecondsByJob =
                 measureAddedSeconds(jobsById.values(), resultCounting);
         if (!inheritedComputeByJob.isEmpty()) {
-            claimSeconds(resultSecondsByJob, registration);
+            claimSeconds(resultSecondsByJob, discarded);
             return;
         }
         // The takeover has written off the worker's time up to the inherited accounting record.
@@ -250,7 +260,7 @@ public final class ComputeReconciler {
                 (job, seconds) -> {
                     long resultMicros = (long) (1e6 * seconds);
                     long unaccountedMicros =
-                            new SlotTimes(job, registration)
+                            new SlotTimes(job, discarded)
                                     .sumRecentMicros(
                                             outbox.getNowMicros() - job.inheritedBillingMicros);
                     long excessMicros = resultMicros - unaccountedMicros;

@@ -342,6 +342,39 @@ class ComputeAccountingTest {
         assertTimes(35, 35);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void countsTheAttemptsOfAJobWhoseEndARecoveryHasLost(int delaySeconds) {
+        loseRecordsAndReplaceLeader();
+        cluster.advanceTime(delaySeconds * SECOND_MICROS);
+
+        cluster.registerWorker(describeDeletedJob(30 + delaySeconds));
+        cluster.registerWorker(describeDeletedJob(30 + delaySeconds));
+
+        assertTimes(30 + delaySeconds, 30 + delaySeconds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsADeletedJobOnceAfterItsDiscard(boolean replacesLeader) {
+        loseRecordsAndReplaceLeader();
+        cluster.commitsRecords = !replacesLeader;
+        discardResults(describeRunningTask(30));
+        cluster.commitsRecords = true;
+        if (replacesLeader) {
+            cluster.replaceLeader();
+        }
+
+        cluster.registerWorker(describeDeletedJob(30));
+
+        assertTimes(30, 30);
+    }
+
+    private Registration.Builder describeDeletedJob(long slotSeconds) {
+        return cluster.createRegistration(1, 1)
+                .addDeletedJobSlotPeriods(describeEndedTask(slotSeconds).getSlotPeriods(0));
+    }
+
     private void loseRecordsAndReplaceLeader() {
         cluster.commitsRecords = false;
         cluster.advanceTime(10 * SECOND_MICROS);

@@ -9,6 +9,7 @@ import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.WorkerEvent;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -63,15 +64,18 @@ public final class EndedAttempts {
             registration.addEndedAttempts(
                     entry.attempt().toBuilder().setAgeMicros(measureAgeMicros(entry.endNanos())));
         }
-        if (!slotPeriods.isEmpty()) {
-            SlotPeriods.Builder periods = registration.addSlotPeriodsBuilder();
-            for (SlotPeriod period : slotPeriods) {
-                periods.setJobId(period.key().getJobId())
-                        .addStageIndexes(period.key().getStageIndex())
-                        .addSlotMicros(period.slotMicros())
-                        .addAgeMicros(measureAgeMicros(period.endNanos()));
-            }
+        describeSlotPeriods().ifPresent(registration::addSlotPeriods);
+    }
+
+    Optional<SlotPeriods> describeSlotPeriods() {
+        SlotPeriods.Builder periods = SlotPeriods.newBuilder();
+        for (SlotPeriod period : slotPeriods) {
+            periods.setJobId(period.key().getJobId())
+                    .addStageIndexes(period.key().getStageIndex())
+                    .addSlotMicros(period.slotMicros())
+                    .addAgeMicros(measureAgeMicros(period.endNanos()));
         }
+        return slotPeriods.isEmpty() ? Optional.empty() : Optional.of(periods.build());
     }
 
     private static long measureAgeMicros(long endNanos) {
