@@ -76,7 +76,7 @@ class HttpsPageIT {
                 .contains("role admin");
         admin.checkCommand("token", "revoke", "viewer");
         assertThat(viewer.runCommand("cluster", "status").expectExitCode(9).errors())
-                .contains("revoked");
+                .contains("rejected the credentials");
     }
 
     private static Launcher createClient(Path directory, String credentialsName) {
