@@ -136,7 +136,7 @@ def run_command(
     if options.command == "prepare":
         campaign.prepare_workload(workload)
     elif options.command == "run":
-        campaign.prepare_workload(workload, options.seeds)
+        campaign.prepare_workload(workload, options.seeds, options.parallel)
         arguments = [f"--fault-seconds={options.fault_seconds}"]
         arguments += [f"--faults={','.join(options.faults)}"] if options.faults else []
         return summary.print_totals(
@@ -151,7 +151,7 @@ def run_command(
         )
     elif options.command == "mutants":
         seeds = [mutants.MUTANTS[name].seeds[0] for name in options.checks]
-        campaign.prepare_workload(workload, seeds)
+        campaign.prepare_workload(workload, seeds, options.parallel)
         return mutants.run_mutants(
             options.checks, REPOSITORY, workload, directory, options.parallel
         )

@@ -59,21 +59,33 @@ def run_in_namespaces(
     )
 
 
-def prepare_workload(workload: Workload, seeds: Sequence[int] = ()) -> None:
+def prepare_workload(
+    workload: Workload, seeds: Sequence[int] = (), parallel_count: int = 1
+) -> None:
     """Create the workload and the failure-free results for `seeds`, unless they exist."""
     workload.create_aot_cache()
-    if not workload.expected_file.exists():
+    if not workload.expected_directory.exists():
         workload.create_files()
+    seeds_by_kinds: dict[tuple[str, ...], int] = {}
+    job_kinds: set[str] = set()
     for seed in [0, *seeds]:
-        workload.capture_requests(list_job_kinds(get_configuration(seed)))
-        kind = list_baseline_kinds(get_configuration(seed))[0]
-        if kind in workload.read_expected_files():
-            continue
+        configuration = get_configuration(seed)
+        job_kinds |= list_job_kinds(configuration)
+        seeds_by_kinds.setdefault(list_baseline_kinds(configuration), seed)
+    workload.capture_requests(job_kinds)
+
+    def run_baseline(kinds: tuple[str, ...]) -> None:
+        if set(kinds) <= workload.read_expected_files().keys():
+            return
+        directory = workload.directory / f"baseline-{kinds[0]}"
         if error := run_in_namespaces(
-            workload, workload.directory / "baseline", seed, ["--faults="]
+            workload, directory, seeds_by_kinds[kinds], ["--faults="]
         ):
-            raise RuntimeError(f"the failure-free run failed: {error}")
-        shutil.rmtree(workload.directory / "baseline")
+            raise RuntimeError(f"the failure-free run in {directory} failed: {error}")
+        shutil.rmtree(directory)
+
+    with ThreadPoolExecutor(parallel_count) as executor:
+        list(executor.map(run_baseline, seeds_by_kinds))
 
 
 def run_seeds(

@@ -393,9 +393,9 @@ class Clients:
         self.record_final_state()
 
     def run_baseline(self) -> dict[str, dict[str, str]]:
-        """Run deterministic jobs without faults. Return their and earlier jobs' digests."""
+        """Run deterministic jobs without faults. Return their digests."""
         api = self.create_api_client()
-        expected_files = self.workload.read_expected_files()
+        expected_files = {}
         for kind in list_baseline_kinds(self.configuration):
             self.start_fault_free_period()
             submission = Submission(

@@ -1,6 +1,5 @@
 """One run on this machine, inside its own mount, network and PID namespaces."""
 
-import json
 import random
 import subprocess
 import time
@@ -151,7 +150,7 @@ def run_seed(
     clients.worker_count = sum(node.role == "worker" for node in nodes)
     clients.wait_for_cluster()
     if not fault_names:
-        workload.expected_file.write_text(json.dumps(clients.run_baseline()))
+        workload.write_expected_files(clients.run_baseline())
         return
 
     def inject_faults() -> None:

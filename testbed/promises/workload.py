@@ -62,7 +62,7 @@ class Workload:
         self.input_directory = directory / "input"
         self.sparse_file = directory / "sparse/input"
         self.requests_file = directory / "requests.json"
-        self.expected_file = directory / "expected.json"
+        self.expected_directory = directory / "expected"
         self.secret_file = directory / "store-secret"
 
     def create_environment(self, store_address: str) -> dict[str, str]:
@@ -94,9 +94,17 @@ class Workload:
         return dict(json.loads(self.requests_file.read_text()))
 
     def read_expected_files(self) -> dict[str, dict[str, str]]:
-        if not self.expected_file.exists():
-            return {}
-        return dict(json.loads(self.expected_file.read_text()))
+        return {
+            path.stem: json.loads(path.read_text())
+            for path in self.expected_directory.glob("*.json")
+        }
+
+    def write_expected_files(self, files_by_kind: dict[str, dict[str, str]]) -> None:
+        """Concurrent failure-free runs read the directory, so each file appears atomically."""
+        for kind, files in files_by_kind.items():
+            path = self.expected_directory / f"{kind}.{secrets.token_hex(8)}"
+            path.write_text(json.dumps(files))
+            path.rename(path.with_suffix(".json"))
 
     def create_files(self) -> None:
         self.input_directory.mkdir(parents=True)
@@ -126,6 +134,7 @@ class Workload:
             check=True,
             stdout=subprocess.DEVNULL,
         )
+        self.expected_directory.mkdir()
 
     def build_jar(self, jar: Path, sources: list[Path]) -> None:
         tools = Path(os.environ["JAVA_HOME"]) / "bin"
