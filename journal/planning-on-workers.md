@@ -45,3 +45,24 @@ does not hold, and the JVM opened every jar before picocli's. TLS and protobuf's
 
 Three later changes have no timing on an idle machine: picocli comes first on the class path, `ClientWarmUp` initializes those libraries while picocli parses, and a `SELECT` skips 12 store requests that checked its random output.
 Rewriting picocli's class files to version 52 lowered the CPU time of `--version` from 0.75 and 0.81 s to 0.65 and 0.61 s at a load of 170. It is not built, since the distribution would ship a modified library.
+
+### The client's start
+
+A profile of a query on a local cluster, in CPU milliseconds: the compiler threads 630, picocli 165, protobuf's JSON 115, the HTTP client 70, SLF4J 65, the requests 45, finding the cluster 40, one collection 30, and the credentials 20.
+A local cluster's API has no TLS, and no poll waits: the leader replies when the job ends.
+
+| Change | Gain |
+| --- | --- |
+| **Two compiler threads**, instead of 12 on 32 cores. They contended for locks. | Measured with one: 12,000–16,000 context switches to 1,500–1,900, and 1.65–1.8 to 1.1–1.2 CPU seconds |
+| No SLF4J, which a static logger of `ClusterDisks` needed; no private key; Gson's reflection beside picocli, which also puts it in the cache; no collection | About 140 ms in the profile; not timed one by one |
+| Rejected: `-XX:-AOTClassLinking`, so that the cache might hold picocli | It does not, and the CPU time rises from 1.14 to 1.48 s. |
+| Rejected: `-XX:-AOTReplayTraining`, `-XX:-AOTRecordTraining` | None |
+| Not kept: `-XX:CompileThresholdScaling=5` | 0.18 CPU seconds, but the same wall time |
+
+| Nine alternating queries, one worker, load 97 on 32 cores | 1856df2f | After |
+| --- | --- | --- |
+| Wall time: median, least | 1.15, 0.98 s | 0.88, 0.71 s |
+| The client's CPU time | 1.72 s | 1.14 s |
+
+The query's text was constant there, unlike in `measure_small_query.py`. That script has not run since the change. Before it, on a machine whose cores waited for their host a quarter to half as long as they ran, its medians were
+1.38 to 1.91 s for the command and 0.51 to 0.64 s for REST, so 1 s is probably missed there. What remains is picocli, the JVM's start of 80 ms, and the job with its six entries in the decision log.

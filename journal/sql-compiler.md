@@ -51,6 +51,7 @@ Probing operators by hand found the precedence of `&`, which no corpus had. Writ
 | Later comparison | Result |
 | --- | --- |
 | `check_sql_bytes.py`: all 22 TPC-H queries at scale factor 3, and all 103 TPC-DS texts at 2 | Equal bytes on one slot with 512 MiB, on 24 slots, and under `crash` (25 and 4 revocations) |
+| The same check at 1856df2f, after the changes to operators, planning and division; and `compare_sql.py` on those inputs | Equal bytes (16 and 18 revocations), and all rows equal to DuckDB's, without their order |
 | TPC-H at 30 and TPC-DS at 2, after the tuning | All rows equal to DuckDB's, without their order |
 | 1,200 further seeds near overflow | One differs: DuckDB adds the constants of `(b + c1) + c2` first, and so misses an overflow that PostgreSQL reports. |
 | 1,000 seeds with a key filter wherever one is valid, and shuffles from 12 rows (two edited constants) | All equal |

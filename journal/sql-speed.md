@@ -53,6 +53,40 @@ The slots of Q3, Q16 and Q21, which have the largest key sets and tables, use a 
 
 The last row is the price: a table beyond the heap is mapped, and each lookup decodes whole nodes. The column for 16 entries also lacks later changes to other operators; the profile's search fell from 13.5 to 7.8 s.
 
+## Unsorted reads
+
+The search of a leaf took 40% of the join stage's samples, the leaf's object 8%, and the matches' rows 17%. A pointer chase on the loaded machine took 14 ns per load within 1 MB and 148 ns within 4 MB,
+so a shared L3 cache saves nothing, and the cost is the number of misses that depend on each other: the node's object, its array, each group, and each row.
+
+| One thread probes a million features at a load of 80 to 120; concurrent runs | CPU ns per unsorted read | The previous nodes beside it |
+| --- | --- | --- |
+| Bounds rounded to 15 bits and compared without branches, in a record with one array | 715 to 874 | 561 to 858 |
+| The same, with the array as the node | 629 to 822 | 546 to 1,117 |
+| **The same, and a leaf's whole index of 1.6 KB is prefetched** (three further runs) | 465 to 604 | 675 to 863 |
+| The same, without reading the parent's entry (not built) | 552 to 686 | 768 to 947 |
+| The same, without reading any entry, as a bound | 257 to 416 | |
+| Only the root, as a bound | 43 to 69 | |
+
+**A wrong guess:** that an index of 6 MB instead of 24 would stay in the cache. It only gains when its loads overlap. Sorted probes went from 78–99 to 87–113 ns.
+
+| The worker's CPU seconds for 10 million reads: three alternating warm rounds, load 65 | 1856df2f | b99994dd |
+| --- | --- | --- |
+| Unsorted | 15.6, 13.6, 12.9 | 11.4, 9.3, 9.3 |
+| Sorted | 6.4, 5.8, 6.1 | 5.8, 6.0, 5.6 |
+
+The round before those took 13.8 and 13.1 s unsorted. The rows were those of bedtools, and 1.6 million pairs had the same order in both versions. A mapped table was not timed again.
+
+| 100 million unsorted reads (ten copies of 10 million), 12 slots, load 96 to 200 on 32 cores | Warm-up | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- | --- |
+| Job at b99994dd | 12.1 s | 8.7 s | 13.9 s | 12.8 s |
+| Spark with bins | 20.4 s | 25.1 s | 31.7 s | 51.3 s |
+| Ratio | 1.7 | 2.9 | 2.3 | 4.0 |
+
+The load varied too much for these to decide the target of 3, and **the comparison on an idle machine has not been repeated**. Scaling its 2.2 by the CPU time would give 3.0.
+
+**What remains** is one miss for the leaf's index and one for each match. Only a lookup of several reads at once can overlap those. It is not built: `PositionGate` assumes that a record's output
+is complete before it admits the next. An operator that holds records back would have to be flushed at each step, boundary and range end, and the order of counters and rejected records would depend on where those fall.
+
 ## Earlier results, with planning in the client
 
 `benchmarks/compare_sql.py`, on an otherwise idle machine with 32 AMD EPYC cores, one worker with 24. **Each case ran once**, not three times.
@@ -105,7 +139,7 @@ Conditions are data, not functions: job code before the division's gate would ne
 
 1. One thread builds a key set (75 ns per key) or a table while the worker's other slots wait: up to 4.9 of TPC-H's 25 s. The waiting slots would have to decode blocks for it.
 2. The 0.3 s before a job. At scale factor 3 the leader takes 55 ms of CPU time to hash 256 MiB of local inputs, which are part of the cache's key, and the planner 50 ms to identify the stages.
-3. Unsorted reads take 1.0 µs of CPU time each, against 0.53 µs if sorted, and 3 times Spark's speed needs about 0.65. The rest is dependent cache misses, which only a lookup of several reads at once can overlap.
+3. Unsorted reads still take 0.35 µs more CPU time each than sorted ones; see above.
 4. A combiner takes over 100 ns per row with string keys (Q1, Q16). Dictionary indexes could be the keys.
 5. A worker prefetches whole splits from S3, including unused columns. Reading only the needed chunks requires the footer before the prefetch, and concurrent requests.
 6. A final sort takes three stages of about 10 ms, and a shared plan one more before its shuffle.
