@@ -211,8 +211,25 @@ class BranchesIT {
         }
     }
 
+    @Test
+    void namesTheMissingProgramThatPreventsAnExclusion() throws Exception {
+        Map<String, String> arguments = new HashMap<>(createArguments(List.of("s1", "crashing")));
+        arguments.put("crash", "env absent-program 2> /dev/null || false");
+        try (TestCluster cluster = new TestCluster(directory, "missingProgram")) {
+            String jobId =
+                    cluster.submitJob(
+                            SampleBranchesJob.class,
+                            arguments,
+                            TestCluster.OUTPUT_URI,
+                            JobOptions.newBuilder().setMaxFailedBranchCount(1).build());
+            assertThat(cluster.awaitState(jobId, JobStates.FAILED).getFailure().getMessage())
+                    .contains("exited with status 1.", "had status 127", "command -v");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
+        "command -v absent-program || false, completed",
         "sleep 60 & kill $!; wait $!; exit 1, completed",
         "sleep 60 & kill -KILL $!; wait $!; echo Killed >&2; exit 1, completed",
         "timeout 0.1 sleep 60; exit 1, failed"

@@ -2,9 +2,9 @@ package io.spotline.execution.pipe;
 
 import io.spotline.execution.process.ProcessExit;
 import io.spotline.execution.task.TaskDefects;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** A failure that is the command's own, and so counts against the task's retry limit. */
 final class CommandFailedException extends RuntimeException implements TaskDefects.Classified {
@@ -29,19 +29,29 @@ final class CommandFailedException extends RuntimeException implements TaskDefec
      * command has sent itself, as to a helper process, is no evidence against the machine.
      */
     CommandFailedException withExit(ProcessExit exit, boolean isKilledForMemory) {
-        Set<Integer> statuses = new HashSet<>(exit.tracedStatuses());
+        SortedSet<Integer> statuses = new TreeSet<>(exit.tracedStatuses());
+        statuses.retainAll(MACHINE_STATUSES);
         exit.sentSignals()
                 .forEach(signal -> statuses.remove(ProcessExit.SIGNAL_STATUS_BASE + signal));
         String message = String.valueOf(getMessage());
+        if (exit.status() == 0 || MACHINE_STATUSES.contains(exit.status()) || isKilledForMemory) {
+            return this;
+        }
+        if (!statuses.isEmpty()) {
+            return new CommandFailedException(
+                    "%s\nOne of its processes had status %d, as after %s, so the failure may depend on the worker."
+                            .formatted(
+                                    message.stripTrailing(),
+                                    statuses.first(),
+                                    statuses.first() < ProcessExit.SIGNAL_STATUS_BASE
+                                            ? "a missing program (test for an optional one with 'command -v')"
+                                            : "a signal from outside"));
+        }
         isTaskDefect =
-                exit.status() != 0
-                        && !MACHINE_STATUSES.contains(exit.status())
-                        && !isKilledForMemory
-                        && Collections.disjoint(MACHINE_STATUSES, statuses)
-                        && !TaskDefects.reportsMachineError(
-                                exit.sentSignals().contains(ProcessExit.SIGKILL)
-                                        ? message.replace("Killed", "")
-                                        : message);
+                !TaskDefects.reportsMachineError(
+                        exit.sentSignals().contains(ProcessExit.SIGKILL)
+                                ? message.replace("Killed", "")
+                                : message);
         return this;
     }
 
