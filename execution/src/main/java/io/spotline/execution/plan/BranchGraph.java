@@ -22,9 +22,17 @@ final class BranchGraph {
     /** In lower case. */
     final Set<String> outputNames = new HashSet<>();
 
+    /** The source lines of the calls that have added nodes, in the order of the calls. */
+    final List<String> callSites = new ArrayList<>();
+
+    /** Those of an earlier definition of this branch, if there is one. */
+    final List<String> earlierCallSites;
+
     private final Map<Node, Node> importsByOrigin = new HashMap<>();
 
-    BranchGraph(GraphScatter<?, ?> scatter, int itemIndex, String name) {
+    BranchGraph(
+            GraphScatter<?, ?> scatter, int itemIndex, String name, List<String> earlierCallSites) {
+        this.earlierCallSites = earlierCallSites;
         this.scatter = scatter;
         this.itemIndex = itemIndex;
         this.name = name;

@@ -124,7 +124,10 @@ final class Graph {
                     "The job exceeds the limit of " + MAX_NODE_COUNT + " operators");
         }
         String signature = formatSignature(kind, recordType, parameters);
-        String name = kind + " at " + findCallSite();
+        String name =
+                kind
+                        + " at "
+                        + (currentBranch == null ? findCallSite() : addCallSite(currentBranch));
         if (currentBranch != null) {
             return currentBranch.addNode(operation, recordType, parents, signature, name);
         }
@@ -445,6 +448,17 @@ final class Graph {
     private String describeType(Class<?> type) {
         return typeDescriptions.computeIfAbsent(
                 type, _ -> DataType.analyzeType(type).describeType());
+    }
+
+    /** Walking the stack takes four fifths of the time of a definition. */
+    private String addCallSite(BranchGraph currentBranch) {
+        int index = currentBranch.callSites.size();
+        String callSite =
+                index < currentBranch.earlierCallSites.size()
+                        ? currentBranch.earlierCallSites.get(index)
+                        : findCallSite();
+        currentBranch.callSites.add(callSite);
+        return callSite;
     }
 
     private String findCallSite() {

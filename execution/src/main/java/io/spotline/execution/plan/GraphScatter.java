@@ -29,6 +29,8 @@ final class GraphScatter<T, B extends @Nullable Object> implements Branches<B> {
     private final transient List<String> names = new ArrayList<>();
     private final transient Function<? super T, B> defineBranch;
     private final transient List<Selection<B>> selections = new ArrayList<>();
+    private final transient Map<Integer, List<String>> callSitesByItemIndex = new HashMap<>();
+    private final transient Map<List<String>, List<String>> distinctCallSites = new HashMap<>();
 
     /** Its parents are the shared datasets that the branches read. */
     final transient Node node;
@@ -115,9 +117,28 @@ final class GraphScatter<T, B extends @Nullable Object> implements Branches<B> {
         return origin.nodeIndex < node.nodeIndex || graph.sideFiles.isShared(origin);
     }
 
-    /** Runs the job's functions for one item, and plans the result. */
+    /** Runs the job's functions for one item, and plans the result. Calls must not overlap. */
     BranchPlan planBranch(int itemIndex, Function<List<Node>, List<PlannedStage>> planStages) {
-        BranchGraph branch = new BranchGraph(this, itemIndex, names.get(itemIndex));
+        BranchGraph branch = new BranchGraph(this, itemIndex, names.get(itemIndex), List.of());
+        BranchPlan plan = planBranch(branch, planStages);
+        callSitesByItemIndex.put(
+                itemIndex, distinctCallSites.computeIfAbsent(branch.callSites, sites -> sites));
+        return plan;
+    }
+
+    /** Like {@link #planBranch}, once the shared side files are fixed. Thread-safe. */
+    BranchPlan replanBranch(int itemIndex, Function<List<Node>, List<PlannedStage>> planStages) {
+        return planBranch(
+                new BranchGraph(
+                        this,
+                        itemIndex,
+                        names.get(itemIndex),
+                        callSitesByItemIndex.getOrDefault(itemIndex, List.of())),
+                planStages);
+    }
+
+    private BranchPlan planBranch(
+            BranchGraph branch, Function<List<Node>, List<PlannedStage>> planStages) {
         List<Node> gatheredNodes;
         // The job's functions run one at a time, and the planning of branches concurrently.
         synchronized (graph) {
@@ -125,7 +146,7 @@ final class GraphScatter<T, B extends @Nullable Object> implements Branches<B> {
                     graph.defineInBranch(
                             branch,
                             () -> {
-                                B result = defineBranch.apply(items.get(itemIndex));
+                                B result = defineBranch.apply(items.get(branch.itemIndex));
                                 return usedSelections.stream()
                                         .map(selection -> selectNode(selection, result))
                                         .toList();

@@ -164,7 +164,7 @@ final class JobScatters {
         int itemIndex = branchIndex;
         for (GraphScatter<?, ?> scatter : graph.getScatters()) {
             if (itemIndex < scatter.getNames().size()) {
-                return scatter.planBranch(itemIndex, planStages);
+                return scatter.replanBranch(itemIndex, planStages);
             }
             itemIndex -= scatter.getNames().size();
         }

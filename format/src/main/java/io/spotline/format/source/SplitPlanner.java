@@ -120,6 +120,10 @@ public final class SplitPlanner {
             Source source, List<InputSplit> objects, long splitBytes, PrefixReader prefixReader)
             throws IOException {
         try {
+            // A thread for the one file of each of 100,000 branches would take seconds.
+            if (objects.size() == 1) {
+                return splitObject(source, objects.getFirst(), splitBytes, prefixReader);
+            }
             return objects.stream()
                     .gather(
                             Gatherers.mapConcurrent(
