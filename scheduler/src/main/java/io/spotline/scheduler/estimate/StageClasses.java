@@ -18,6 +18,9 @@ final class StageClasses {
     /** A stage is small if its data is less than this fraction of the largest stage's. */
     private static final double SMALL_FRACTION = 1.0 / 16;
 
+    /** Below this fraction of the largest stage's data, a large stage counts in proportion. */
+    private static final double FULL_SIZE_FRACTION = 1.0 / 3;
+
     /** The CPU time in which the engine fetches, merges, decodes and writes one raw byte. */
     private static final double SHUFFLE_SECONDS_PER_BYTE = 40e-9;
 
@@ -42,6 +45,9 @@ final class StageClasses {
     private final JobRun job;
     private final StageClass[] classesByStage;
 
+    /** The weight of each stage as a sample, and its part of its class's mean time. */
+    private final double[] sizeWeights;
+
     /** The measured or expected raw size of each stage. */
     private final double[] outputBytes;
 
@@ -54,6 +60,9 @@ final class StageClasses {
     /** The part of the time of {@link StageClass#LARGE} stages that the job's functions take. */
     private final double functionFraction;
 
+    /** A source without expensive functions does not predict those of the other stages. */
+    private final double sourceWeight;
+
     private double sampleSeconds;
     private double sampleWeight;
 
@@ -61,6 +70,7 @@ final class StageClasses {
         this.job = job;
         classesByStage = new StageClass[job.stages.getPlanStages().size()];
         outputBytes = new double[job.stages.getPlanStages().size()];
+        sizeWeights = new double[outputBytes.length];
         double[] inputBytes = new double[outputBytes.length];
         double maxBytes = 0;
         double combinerInputBytes = 0;
@@ -104,23 +114,38 @@ final class StageClasses {
                                     : stage.inputEdges.hasNarrowEdge()
                                             ? StageClass.LARGE_NARROW
                                             : StageClass.LARGE;
+            sizeWeights[stage.index] =
+                    classesByStage[stage.index] == StageClass.SMALL
+                            ? 1
+                            : Math.min(
+                                    1,
+                                    (1 + inputBytes[stage.index])
+                                            / (1 + FULL_SIZE_FRACTION * maxBytes));
         }
-        functionFraction = estimateFunctionFraction(inputBytes);
+        functionFraction = estimateFunctionFraction(StageClass.LARGE, inputBytes);
+        sourceWeight =
+                Math.min(
+                        1,
+                        1
+                                - functionFraction
+                                + estimateFunctionFraction(StageClass.LARGE_SOURCE, inputBytes));
     }
 
-    private double estimateFunctionFraction(double[] inputBytes) {
+    private double estimateFunctionFraction(StageClass stageClass, double[] inputBytes) {
         double computeSeconds = 0;
-        double shuffleSeconds = 0;
+        double engineSeconds = 0;
         for (StageRun stage : job.stages.getPlanStages()) {
-            if (stage.results.count > 0 && classesByStage[stage.index] == StageClass.LARGE) {
-                computeSeconds += stage.results.computeMicros / 1e6;
-                shuffleSeconds +=
-                        SHUFFLE_SECONDS_PER_BYTE
+            if (stage.results.count > 0 && classesByStage[stage.index] == stageClass) {
+                computeSeconds +=
+                        (1 - stage.counters.storeWaitFraction) * stage.results.computeMicros / 1e6;
+                engineSeconds +=
+                        stageClass.priorWeight
+                                * SHUFFLE_SECONDS_PER_BYTE
                                 * inputBytes[stage.index]
                                 * stage.results.getFinishedFraction();
             }
         }
-        return Math.max(0, computeSeconds - shuffleSeconds) / (1e-9 + computeSeconds);
+        return Math.max(0, computeSeconds - engineSeconds) / (1e-9 + computeSeconds);
     }
 
     /** Functions take as long behind a narrow input as behind a shuffle. */
@@ -159,10 +184,12 @@ final class StageClasses {
     /** Records that {@code finishedFraction} of {@code stage} has taken {@code seconds}. */
     void addSample(StageRun stage, double seconds, double finishedFraction) {
         StageClass stageClass = classesByStage[stage.index];
-        secondsByClass.merge(stageClass, seconds, Double::sum);
-        stageCountsByClass.merge(stageClass, finishedFraction, Double::sum);
-        sampleSeconds += seconds;
-        sampleWeight += finishedFraction * getPriorWeight(stageClass);
+        double weight = sizeWeights[stage.index];
+        secondsByClass.merge(stageClass, weight * seconds, Double::sum);
+        stageCountsByClass.merge(stageClass, weight * finishedFraction, Double::sum);
+        weight *= stageClass == StageClass.LARGE_SOURCE ? sourceWeight : 1;
+        sampleSeconds += weight * seconds;
+        sampleWeight += weight * finishedFraction * getPriorWeight(stageClass);
     }
 
     /**
@@ -180,7 +207,8 @@ final class StageClasses {
                                 getPriorWeight(stageClass) * sampleSeconds / sampleWeight,
                                 networkSecondsPerByte * estimateShuffledBytes(stage));
                 seconds +=
-                        (secondsByClass.getOrDefault(stageClass, 0.0) + priorSeconds)
+                        sizeWeights[stage.index]
+                                * (secondsByClass.getOrDefault(stageClass, 0.0) + priorSeconds)
                                 / (stageCountsByClass.getOrDefault(stageClass, 0.0) + 1);
             }
         }

@@ -60,6 +60,35 @@ class ForecastTest {
                 .isCloseTo(end.getWallSeconds(), within(0.01));
     }
 
+    @Test
+    void expectsExpensiveFunctionsDespiteACheapSource() {
+        List<StageProfile> stages =
+                new ArrayList<>(ShuffleChains.createStages(12, 32, 1e9, 320e6, 320, 0));
+        stages.set(0, stages.getFirst().scaleWork(0.05));
+        SimulatedJob job = submitJob(0, new JobProfile("chain", stages), JobOptions.newBuilder());
+
+        Forecast forecast = getReportAt(job, 18).getForecast();
+
+        assertThat(forecast.getWallSeconds())
+                .isCloseTo(getReportAt(job, 1000).getWallSeconds(), withinPercentage(20));
+    }
+
+    @Test
+    void expectsLessTimeForStagesWithATenthOfTheData() {
+        // The task count grows with the square root of the data. Stage 3 shrinks it.
+        List<StageProfile> stages =
+                new ArrayList<>(
+                        ShuffleChains.createStages(12, 96, 1e9, 320e6, 320, 0).subList(0, 3));
+        stages.addAll(ShuffleChains.createStages(12, 32, 1e9, 32e6, 80, 0).subList(3, 12));
+        stages.set(3, stages.get(3).scaleWork(4));
+        SimulatedJob job = submitJob(0, new JobProfile("chain", stages), JobOptions.newBuilder());
+
+        Forecast forecast = getReportAt(job, 80).getForecast();
+
+        assertThat(forecast.getWallSeconds())
+                .isCloseTo(getReportAt(job, 1000).getWallSeconds(), withinPercentage(20));
+    }
+
     /** Returns a chain of 20 stages, which end in combiners from {@code firstCombinerIndex} on. */
     private static JobProfile createCombinerChain(int firstCombinerIndex, double laterFraction) {
         List<StageProfile> stages = new ArrayList<>();
