@@ -2,11 +2,16 @@
 """Time how a reference reaches one worker, all workers and replacements, over capped links.
 
 Needs root. Each worker has a network namespace, and all files are on a tmpfs.
+
+With --host, this machine runs only the store and the coordinator, and waits for the workers of
+other machines. Each needs --cores=1, --coordinators=HOST:7000, the same credentials, and the same
+AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION, with AWS_ENDPOINT_URL=http://HOST:7100.
 """
 
 import argparse
 import json
 import os
+import statistics
 import subprocess
 import sys
 import time
@@ -17,7 +22,7 @@ from typing import Any
 from harness import REPOSITORY, SPOTLINE, parse_positive_count
 
 HOST = "10.202.0.1"
-COORDINATOR = f"{HOST}:7000"
+COORDINATOR_PORT = 7000
 STORE_PORT = 7100
 START_TIMEOUT_SECONDS = 300
 SHORT_COMMAND_COUNT = 100
@@ -35,9 +40,11 @@ class Cluster:
         self.spotline = options.installation / "bin" / "spotline"
         self.references = self.directory / "references"
         self.request_log = self.directory / "requests.log"
+        self.host: str = options.host or HOST
+        self.credentials: Path = options.credentials or self.directory / "credentials"
         self.group = [
-            f"--coordinators={COORDINATOR}",
-            f"--credentials={self.directory / 'credentials'}",
+            f"--coordinators={self.host}:{COORDINATOR_PORT}",
+            f"--credentials={self.credentials}",
         ]
         self.workers: list[subprocess.Popen[bytes]] = []
         self.process_count = 0
@@ -55,13 +62,8 @@ class Cluster:
 
     def start_services(self) -> None:
         self.references.mkdir()
-        run_command("ip", "link", "set", "lo", "up")
-        run_command("ip", "address", "add", HOST, "dev", "lo")
-        # With a bridge, the workers' ARP entries would exceed the kernel's limit for all namespaces.
-        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-        run_command(
-            self.spotline, "credentials", "create", self.directory / "credentials"
-        )
+        if not self.options.credentials:
+            run_command(self.spotline, "credentials", "create", self.credentials)
         run_command(self.spotline, "create-cache")
         source = REPOSITORY / "benchmarks" / "side-files" / "ReferenceJob.java"
         tools = Path(os.environ["JAVA_HOME"], "bin")
@@ -79,7 +81,7 @@ class Cluster:
             self.spotline,
             "store",
             f"--data-directory={self.directory / 'store'}",
-            f"--host={HOST}",
+            f"--host={self.host}",
             f"--port={STORE_PORT}",
             "--bucket=spotline",
             f"--serve=references={self.references}",
@@ -89,7 +91,7 @@ class Cluster:
             self.spotline,
             "coordinator",
             *self.group,
-            f"--address={COORDINATOR}",
+            f"--address={self.host}:{COORDINATOR_PORT}",
             f"--data-directory={self.directory / 'coordinator'}",
             "--store=s3://spotline/cluster",
         )
@@ -133,6 +135,9 @@ class Cluster:
             self.workers.pop(0).kill()
         while len(self.workers) < worker_count:
             self.start_worker()
+        self.wait_for_workers(worker_count)
+
+    def wait_for_workers(self, worker_count: int) -> None:
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         command = [self.spotline, "cluster", "status", "--json", *self.group]
         while len(json.loads(run_command(*command))["workers"]) != worker_count:
@@ -141,25 +146,44 @@ class Cluster:
             time.sleep(1)
 
     def create_reference(self, mebibyte_count: int) -> str:
-        name = f"reference-{self.job_count}"
+        name = f"reference-{self.job_count}-{mebibyte_count}"
         with (self.references / name).open("wb") as file:
             for _ in range(mebibyte_count):
                 file.write(os.urandom(1 << 20))
         return name
 
-    def run_job(self, reference: str, command_count: int) -> dict[str, Any]:
+    def run_job(
+        self,
+        reference: str,
+        task_count: int = 1,
+        command_count: int = 1,
+        hold_seconds: float = 0,
+    ) -> dict[str, Any]:
+        """Return the times from the submission to the first command of each worker."""
         self.job_count += 1
         output = f"s3://spotline/output-{self.job_count}"
-        barrier = self.directory / f"barrier-{self.job_count}"
-        barrier.mkdir()
         start_offset = self.request_log.stat().st_size
-        report = run_command(
-            *(self.spotline, "submit", self.directory / "job.jar", "ReferenceJob"),
-            *(*self.group, "--wait", "--quiet", "--json", f"--output={output}"),
-            f"--arg=reference=s3://references/{reference}",
-            f"--arg=workers={len(self.workers)}",
-            f"--arg=commands={command_count}",
-            f"--arg=barrier={barrier}",
+        report = json.loads(
+            run_command(
+                *(self.spotline, "submit", self.directory / "job.jar", "ReferenceJob"),
+                *(*self.group, "--wait", "--quiet", "--json", f"--output={output}"),
+                f"--arg=reference=s3://references/{reference}",
+                f"--arg=tasks={task_count}",
+                f"--arg=commands={command_count}",
+                f"--arg=hold_seconds={hold_seconds}",
+            )
+        )
+        output_directory = self.directory / f"output-{self.job_count}"
+        run_command(self.spotline, "get", output, output_directory)
+        starts = [
+            line.split()
+            for part in output_directory.glob("starts/part-*")
+            for line in part.read_text().splitlines()
+        ]
+        seconds = sorted(
+            min(float(start) for name, start in starts if name == worker)
+            - report["submitted_epoch_seconds"]
+            for worker in {name for name, _ in starts}
         )
         lines = self.request_log.read_bytes()[start_offset:].splitlines()
         store_bytes = sum(
@@ -168,7 +192,11 @@ class Cluster:
             if request["bucket"] == "references" and request["method"] == "GET"
         )
         return {
-            "seconds": round(json.loads(report)["wall_seconds"], 2),
+            "worker_count": len(seconds),
+            "source_seconds": round(report["stages"][0]["end_seconds"], 2),
+            "median_seconds": round(statistics.median(seconds), 2),
+            "last_seconds": [round(value, 2) for value in seconds[-4:]],
+            "job_seconds": round(report["wall_seconds"], 2),
             "store_reads": round(
                 store_bytes / (self.references / reference).stat().st_size, 3
             ),
@@ -176,28 +204,55 @@ class Cluster:
         }
 
 
-def measure_cases(cluster: Cluster, worker_count: int, mebibyte_count: int) -> None:
-    def print_case(case: str, reference: str, command_count: int) -> None:
-        print(
-            json.dumps({"case": case, **cluster.run_job(reference, command_count)}),
-            flush=True,
-        )
+def print_case(case: str, result: dict[str, Any]) -> None:
+    print(json.dumps({"case": case, **result}), flush=True)
 
+
+def measure_cases(cluster: Cluster, options: argparse.Namespace) -> None:
     cluster.start_services()
-    cluster.resize_fleet(1)
-    small = cluster.create_reference(1)
-    cluster.run_job(small, SHORT_COMMAND_COUNT)
-    large = cluster.create_reference(mebibyte_count)
-    print_case("one worker", large, 1)
-    print_case("short commands beside 1 MiB", small, SHORT_COMMAND_COUNT)
-    print_case("short commands beside the reference", large, SHORT_COMMAND_COUNT)
-    cluster.resize_fleet(worker_count)
-    cluster.run_job(cluster.create_reference(16), 1)
-    large = cluster.create_reference(mebibyte_count)
-    print_case("all workers", large, 1)
-    cluster.resize_fleet(worker_count // 2)
-    cluster.resize_fleet(worker_count)
-    print_case("half replaced", large, 1)
+    if options.host:
+        cluster.wait_for_workers(options.workers)
+    else:
+        cluster.resize_fleet(1)
+        small = cluster.create_reference(1)
+        large = cluster.create_reference(options.mebibytes)
+        for reference in (small, large):
+            cluster.run_job(reference, command_count=SHORT_COMMAND_COUNT)
+        for name, reference in (("1 MiB", small), ("the reference", large)):
+            result = cluster.run_job(reference, command_count=SHORT_COMMAND_COUNT)
+            print_case(f"short commands beside {name}", result)
+        cluster.resize_fleet(options.workers)
+    cluster.run_job(cluster.create_reference(16), options.workers, hold_seconds=2)
+    for _ in range(options.rounds):
+        for path in cluster.references.iterdir():
+            path.unlink()
+        result = cluster.run_job(cluster.create_reference(options.mebibytes))
+        print_case("one worker", result)
+        hold_seconds = 2 * result["median_seconds"]
+        large = cluster.create_reference(options.mebibytes)
+        result = cluster.run_job(large, options.workers, hold_seconds=hold_seconds)
+        print_case("all workers", result)
+    if not options.host:
+        cluster.resize_fleet(options.workers // 2)
+        cluster.resize_fleet(options.workers)
+        result = cluster.run_job(large, options.workers, hold_seconds=hold_seconds)
+        print_case("half replaced", result)
+
+
+def enter_namespaces(scratch_directory: Path) -> None:
+    if os.getpid() != 1:
+        namespaces = ["--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        os.execvp("unshare", ["unshare", *namespaces, sys.executable, *sys.argv])
+    run_command("mount", "-t", "tmpfs", "tmpfs", scratch_directory)
+    run_command("ip", "link", "set", "lo", "up")
+    run_command("ip", "address", "add", HOST, "dev", "lo")
+    # With a bridge, the workers' ARP entries would exceed the kernel's limit for all namespaces.
+    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    os.environ.update(
+        AWS_ACCESS_KEY_ID="benchmark",
+        AWS_SECRET_ACCESS_KEY=os.urandom(16).hex(),
+        AWS_REGION="us-east-1",
+    )
 
 
 def main() -> None:
@@ -205,8 +260,10 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     parser.add_argument(
-        "--scratch", required=True, type=Path, help="the tmpfs's mount point"
+        "--scratch", required=True, type=Path, help="an empty directory"
     )
+    parser.add_argument("--host", help="this machine's name, for workers elsewhere")
+    parser.add_argument("--credentials", type=Path, help="of those workers")
     parser.add_argument(
         "--installation",
         type=Path,
@@ -217,6 +274,7 @@ def main() -> None:
         ("--workers", 48),
         ("--mebibytes", 256),
         ("--link-mbit", 100),
+        ("--rounds", 1),
     ):
         parser.add_argument(
             name,
@@ -225,21 +283,19 @@ def main() -> None:
             help="default: %(default)s",
         )
     options = parser.parse_args()
-    if os.getpid() != 1:
-        namespaces = ["--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
-        os.execvp("unshare", ["unshare", *namespaces, sys.executable, *sys.argv])
+    if options.host and not options.credentials:
+        parser.error("--host requires --credentials")
     options.scratch.mkdir(parents=True, exist_ok=True)
-    run_command("mount", "-t", "tmpfs", "tmpfs", options.scratch)
+    if not options.host:
+        enter_namespaces(options.scratch)
+    endpoint = f"http://{options.host or HOST}:{STORE_PORT}"
     os.environ.update(
-        AWS_ENDPOINT_URL=f"http://{HOST}:{STORE_PORT}",
-        AWS_ENDPOINT_URL_S3=f"http://{HOST}:{STORE_PORT}",
-        AWS_ACCESS_KEY_ID="benchmark",
-        AWS_SECRET_ACCESS_KEY=os.urandom(16).hex(),
-        AWS_REGION="us-east-1",
+        AWS_ENDPOINT_URL=endpoint,
+        AWS_ENDPOINT_URL_S3=endpoint,
         AWS_EC2_METADATA_DISABLED="true",
     )
     with ExitStack() as stack:
-        measure_cases(Cluster(options, stack), options.workers, options.mebibytes)
+        measure_cases(Cluster(options, stack), options)
 
 
 if __name__ == "__main__":

@@ -1,34 +1,36 @@
 import io.spotline.api.Command;
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
+import java.time.Duration;
 import java.util.stream.LongStream;
 
 /**
- * Runs a task on each of {@code workers}, with {@code commands} processes beside {@code reference}.
- * A process ends once every worker's network namespace is listed in the directory {@code barrier}.
+ * Runs {@code tasks} tasks, each with {@code commands} processes beside {@code reference}. A
+ * process writes its machine, its network namespace and its start time. It then sleeps for {@code
+ * hold_seconds}, so that its worker takes no task of a worker that is still downloading.
  */
 public final class ReferenceJob implements Job {
     private static final String SCRIPT =
             """
-            cat
-            worker_count=$1
-            : >"$0/$(readlink /proc/self/ns/net)"
-            until set -- "$0"/* && [ $# -ge "$worker_count" ]; do sleep 0.2; done
+            cat >/dev/null
+            echo "$(cat /proc/sys/kernel/random/boot_id)$(readlink /proc/self/ns/net) $(date +%s.%N)"
+            sleep "$0"
             """;
 
     @Override
     public void define(Pipeline pipeline) {
-        String workerCount = pipeline.getArgument("workers");
         long commandCount = Long.parseLong(pipeline.getArgument("commands"));
         Command command =
-                Command.create("sh", "-c", SCRIPT, pipeline.getArgument("barrier"), workerCount)
+                Command.create("sh", "-c", SCRIPT, pipeline.getArgument("hold_seconds"))
                         .withSideFiles(pipeline.getArgument("reference"))
+                        .withTimeout(Duration.ofHours(1))
+                        .withNondeterministicOutput()
                         .withBatchBytes(1);
-        pipeline.range(Long.parseLong(workerCount))
+        pipeline.range(Long.parseLong(pipeline.getArgument("tasks")))
                 .flatMap(
                         Long.class,
                         (_, output) -> LongStream.range(0, commandCount).forEach(output::emit))
                 .pipe(command, String::valueOf)
-                .writeText("numbers", line -> line);
+                .writeText("starts", line -> line);
     }
 }

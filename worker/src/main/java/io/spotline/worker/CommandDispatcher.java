@@ -24,6 +24,7 @@ import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.transport.Inventories;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.worker.attempt.AttemptSideFiles;
 import io.spotline.worker.attempt.TaskAttempt;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.job.DeletedJobs;
@@ -152,6 +153,9 @@ public final class CommandDispatcher {
         for (SideFilePeers peers : message.getSideFilePeersList()) {
             peers.getPeersList().forEach(peer -> context.peers().markPeerAlive(peer.getWorkerId()));
             services.sideFiles().addPeers(peers);
+        }
+        for (StageKey stage : message.getPrefetchedSideFilesList()) {
+            applyToJob(stage, job -> AttemptSideFiles.prefetchFiles(services, job, stage));
         }
         if (message.getForwardersCount() > 0) {
             context.peers().setForwarders(message.getForwardersList());

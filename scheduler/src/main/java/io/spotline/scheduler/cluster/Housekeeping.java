@@ -53,6 +53,7 @@ final class Housekeeping {
         if (nowMicros >= nextRetryMicros) {
             nextRetryMicros = nowMicros + RETRY_INTERVAL_MICROS;
             components.replicator.retryDeferredCopies();
+            jobsById.values().forEach(components.sideFiles::orderPrefetches);
         }
     }
 

@@ -20,7 +20,7 @@ public final class Edge {
     final boolean isNarrow;
 
     /** Whether every attempt of a task reads all of its range: a table or a summary. */
-    final boolean isSideInput;
+    public final boolean isSideInput;
 
     final boolean isBroadcast;
 

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The side files that one attempt uses or is the source of. Thread-safe. */
-final class AttemptSideFiles {
+public final class AttemptSideFiles {
     private final TaskServices services;
     private final WorkerJob job;
     private final StageLookup stages;
@@ -28,6 +28,18 @@ final class AttemptSideFiles {
         stages = job.getStages(task);
         this.services = services;
         this.job = job;
+    }
+
+    /**
+     * Starts or renews the download of the source {@code stage} of {@code job}. As no attempt uses
+     * it, the download gives way to any other file, and ends unless it is renewed.
+     */
+    public static void prefetchFiles(TaskServices services, WorkerJob job, StageKey stage) {
+        TaskSpec.Builder task = TaskSpec.newBuilder();
+        task.getKeyBuilder().setStageIndex(stage.getStageIndex());
+        AttemptSideFiles files = new AttemptSideFiles(services, job, task.build());
+        files.acquireEntry(stage.getStageIndex());
+        files.releaseEntries();
     }
 
     /**
