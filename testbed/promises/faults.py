@@ -411,7 +411,7 @@ class ClusterFaults(ProcessFaults):
     def inject_clock_step(self) -> None:
         nodes = (
             self.choose_coordinators()
-            if self.generator.random() < 0.6
+            if self.generator.random() < 0.6 or self.clients.configuration.has_retention
             else self.choose_nodes(self.workers)
         )
         # S3 refuses signatures that are more than 15 minutes off.

@@ -131,7 +131,11 @@ def run_seed(
             node.has_default_port = configuration.has_default_ports
         if fault_names and configuration.has_mixed_locales and node.role != "store":
             node.set_locale(seed + index)
-        if "clock_step" in fault_names and node.role != "store":
+        # libfaketime gives each process other variables, which prevents the reuse of a command.
+        if "clock_step" in fault_names and (
+            node.role == "coordinator"
+            or (node.role == "worker" and not configuration.has_retention)
+        ):
             set_clock_offset(node, 0)
             node.environment |= {
                 "LD_PRELOAD": str(find_libfaketime()),
