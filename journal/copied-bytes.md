@@ -48,6 +48,19 @@ So a background GB costs about twice its CPU time, and even the least traffic ga
 now counts in full. On 100 workers, the forecast after a tenth, a fifth, a third and half of the job is 0.43, 0.73, 0.96 and 1.35 of the wall time; it was 0.35, 0.65, 0.86 and 1.25.
 **That is no fix.** The source's functions are light and say nothing of the later ones, and after a burst the forecast extrapolates its delay. The policy now depends on it less.
 
+Two light samples caused the low start: the source, and a narrow stage with a tenth of the data. Each counted as much as a stage of 20 s. A stage with under a third of the largest one's data now counts in proportion,
+as a sample and in the forecast. A source counts only as far as its functions are as expensive as the later ones.
+
+| Forecast ÷ wall time after each tenth (`calm`, 2 nights) | Before | After |
+| --- | --- | --- |
+| Weighted, 100 workers | 0.41, 0.67, 0.93, 1.07, 1.32, 1.00, 1.12, 1.07, 1.02 | 0.72, 0.93, 1.18, 1.32, 1.26, 0.99, 1.11, 1.02, 0.98 |
+| Weighted, 40 × 8 at the full night's size per worker | 0.44 to 1.41 | 0.77 to 1.30 |
+| Data-bound | 0.84 to 1.32 | 0.85 to 1.21 |
+| HashChain, whose stages differ in size but not in time | 0.86, 0.93, 0.96, 0.97 | 0.86, 0.93, 0.87, 0.97 |
+
+The first tenth was 0.55 with either weight of the samples alone. Without the proportion in the forecast, its middle rose to 1.48. Discounting every source made the fleet controller's bill 1% to 2% higher under `shortage`,
+because the low start had offset the slow stages of a small fleet. The upload of a large output is still not forecast, which keeps the plain pipeline at full size at 0.45 for a third of its time.
+
 `PiecePolicy` and `StoreCopyPolicy` now take their hazards, prices and budget from the job's `CostModel`, `LossModel` and `StoreBudget`.
 
 ## Result
@@ -102,4 +115,4 @@ The checkpoints pay because this trace has one burst in 300 s. Without history t
 - A burst in a stage whose input has only the first parity rebuilds half of that input, however little of the stage remains: about 12 s.
 - The parity is restored within 20 s of a burst, also for stages that are obsolete 30 s later (25 GB). Waiting would assume that bursts do not follow each other.
 - A completed direct shuffle cannot get a code any more.
-- The measured price, 20 to 28 s per GB beside the requests, is half of the 45 s that a received GB added on 484 machines. Connections have no price.
+- The measured price, 20 to 28 s per GB beside the requests, is half of the 45 s that a received GB added on 484 machines. Connections have no price. A higher price [gains 1 to 2 s](bill-under-crash.md).

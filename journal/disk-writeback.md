@@ -28,6 +28,10 @@ although at most a third of the job's partition bytes are in use at a time.
 There, only the loss of a worker's supervisor loses files, because a new JVM adopts those of a crashed one. Such a loss repeats the deleted stages once. Stages with over 100 s of work per GB,
 branches and nondeterministic stages are kept.
 
+A crashed JVM causes rebuilds too, because the leader cannot tell it from a lost worker until its successor registers. The other workers, whose tasks wait for its files, start again from the source, and stop at the adoption.
+With the `small` pipeline on 4 × 1, two kills gave 147 and 313 rebuilt partitions, in 2.8 and 5.8 slot-seconds, and the right output (measured). In the second, the JVM was absent for 2.4 s, which would have idled 7 slot-seconds anyway.
+Waiting instead would delay every real loss. The remaining cost is that the job deletes no stage after its first rebuild. `UnprotectedJobIT` has both faults.
+
 ## Result
 
 Three alternating runs, with equal digests:
