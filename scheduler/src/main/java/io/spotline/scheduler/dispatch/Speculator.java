@@ -67,7 +67,7 @@ public final class Speculator {
                         : MAX_SCAN_INTERVAL_MICROS;
         List<Attempt> urgentAttempts = new ArrayList<>();
         List<Attempt> lateAttempts = new ArrayList<>();
-        List<Attempt> coldAttempts = new ArrayList<>();
+        List<Attempt> backupAttempts = new ArrayList<>();
         List<Attempt> hedgedAttempts = new ArrayList<>();
         for (JobRun job : jobs) {
             for (StageRun stage : job.runningStages) {
@@ -102,8 +102,9 @@ public final class Speculator {
                         urgentAttempts.add(attempt);
                     } else if (tailRule.isLate(attempt, nowMicros)) {
                         lateAttempts.add(attempt);
-                    } else if (ColdStartRule.needsBackup(attempt, classifier, nowMicros)) {
-                        coldAttempts.add(attempt);
+                    } else if (ColdStartRule.needsBackup(attempt, classifier, nowMicros)
+                            || SourceTailRule.needsBackup(attempt, nowMicros)) {
+                        backupAttempts.add(attempt);
                     } else if (isHedged && !attempt.isLimitedByStore()) {
                         hedgedAttempts.add(attempt);
                     }
@@ -126,7 +127,7 @@ public final class Speculator {
             duplicateAttempt(attempt, worker -> !worker.isCold(nowMicros));
             attempt.isLate = attempt.hasDuplicate();
         }
-        coldAttempts.forEach(
+        backupAttempts.forEach(
                 attempt -> duplicateAttempt(attempt, worker -> !worker.isCold(nowMicros)));
         // The latest attempts have the longest exposure ahead of them.
         hedgedAttempts.reversed().forEach(attempt -> duplicateAttempt(attempt, _ -> true));

@@ -13,7 +13,8 @@
  *
  * <p>An idle slot duplicates a straggler, an attempt that may be hanging, one that mostly waits for
  * a CPU, and one without progress on a new JVM. So it does for any divisible attempt that an idle
- * fleet has awaited for as long as its repetition takes. The first result wins. If no attempt of
- * the cluster makes progress while a task waits, the newest is cancelled.
+ * fleet has awaited for as long as its repetition takes, and for the last short tasks of a source
+ * that wait for their worker. The first result wins. If no attempt of the cluster makes progress
+ * while a task waits, the newest is cancelled.
  */
 package io.spotline.scheduler.dispatch;

@@ -1,6 +1,7 @@
 package io.spotline.scheduler.model;
 
 import io.spotline.plan.Positions;
+import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputSplit;
@@ -119,6 +120,13 @@ public final class Task {
             }
         }
         return false;
+    }
+
+    /** Returns whether the task reads a split that must be scanned, such as one of a gzip file. */
+    public boolean isSequential() {
+        return stage.plan.hasSource()
+                && SourceSplits.isSequential(
+                        stage.plan.getSource().getTasks(index).getSplitsList());
     }
 
     /** Returns whether the split before this task's sequential one has yet to be scanned. */
