@@ -10,6 +10,7 @@ import io.spotline.protocol.message.StageCompleted;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.model.Attempt;
+import io.spotline.scheduler.model.AttemptForecast;
 import io.spotline.scheduler.model.Division;
 import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
@@ -39,8 +40,6 @@ public final class Divisions implements JobListener {
     private static final double MAX_MEAN_FACTOR = 2;
 
     private static final double MAX_AGE_FACTOR = 4;
-
-    private static final long MAX_SHORT_RANGE_MICROS = 1_500_000;
 
     private final Set<Task> dividedTasks = new LinkedHashSet<>();
     private final Map<Task, List<Division.Gap>> gapsByTask = new LinkedHashMap<>();
@@ -111,12 +110,15 @@ public final class Divisions implements JobListener {
         long maxPartMicros =
                 attempt == null
                                 || attempt.forecast.requestedPartMicros == 0
-                                || task.stage.inputEdges.findInputGrid() == null
+                                || !task.stage.readsPartialInput()
                         ? Long.MAX_VALUE
-                        : attempt.forecast.requestedPartMicros;
+                        : (long)
+                                (attempt.forecast.requestedWorkFraction
+                                        * (double) attempt.forecast.requestedPartMicros);
         if (attempt != null) {
             if (split.getRangesCount() > 0
                     && attempts.lowerEnd(attempt, split.getRanges(0).getRange().getFirst())) {
+                attempt.forecast.recordSplit(outbox.getNowMicros());
                 JobReport.Builder counters = task.stage.job.counters;
                 counters.setSplitCount(counters.getSplitCount() + 1);
                 attempt.listDuplicates().stream()
@@ -505,7 +507,7 @@ public final class Divisions implements JobListener {
         // A short range of a striped input first scans whole buckets, which is not its speed.
         boolean isShortRange =
                 attempt.forecast.estimatedMicros > 0
-                        && attempt.forecast.estimatedMicros < MAX_SHORT_RANGE_MICROS
+                        && attempt.forecast.estimatedMicros < AttemptForecast.MAX_SHORT_RANGE_MICROS
                         && attempt.task.stage.inputEdges.findInputGrid() != null;
         double maxMicros =
                 Math.max(

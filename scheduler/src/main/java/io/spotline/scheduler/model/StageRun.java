@@ -428,6 +428,11 @@ public final class StageRun {
                 && !job.submission.getDefinition().getVerifyDeterminism();
     }
 
+    /** Returns whether a range reads extracts or stripes, rather than its task's whole input. */
+    public boolean readsPartialInput() {
+        return Positions.hasExtracts(plan) || inputEdges.findInputGrid() != null;
+    }
+
     /** Returns whether an attempt with extracts needs no other input. */
     public boolean readsOnlyExtracts() {
         return Positions.hasExtracts(plan) && !inputEdges.hasSideInput();

@@ -1,7 +1,6 @@
 package io.spotline.scheduler.splitting;
 
 import io.spotline.plan.Positions;
-import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.SplitRequest;
 import io.spotline.scheduler.dispatch.AttemptClassifier;
@@ -361,18 +360,12 @@ public final class AttemptSplitter {
     private static double computeCountAgeMicros(Task task, boolean hasBacklog) {
         double inputBytes = task.stage.inputEdges.estimateTaskBytes(task);
         double fixedMicros = LARGE_COUNT_AGE_MICROS * (hasBacklog ? LARGE_COUNT_AGE_FACTOR : 1);
-        if (isSequential(task)) {
+        if (task.isSequential()) {
             fixedMicros /= LARGE_COUNT_AGE_FACTOR;
         }
         return Math.min(
                 COUNT_AGE_MICROS_PER_BYTE * inputBytes,
                 fixedMicros + LARGE_COUNT_AGE_MICROS_PER_BYTE * inputBytes);
-    }
-
-    private static boolean isSequential(Task task) {
-        return task.stage.plan.hasSource()
-                && SourceSplits.isSequential(
-                        task.stage.plan.getSource().getTasks(task.index).getSplitsList());
     }
 
     /** A head keeps its results in memory, so the rest of a long one moves to pieces. */
@@ -495,23 +488,24 @@ public final class AttemptSplitter {
     /**
      * The parts that {@link #computeMaxPartCount} allows must be able to take all of {@code
      * remainingMicros}. Smaller ones would need several rounds of splits, and as many more pieces.
+     * See journal/part-sizes.md.
      */
-    private static double computeMinPartMicros(
-            Attempt attempt, long remainingMicros, double setupMicros) {
-        double workFraction = attempt.forecast.workFraction;
+    private double computeMinPartMicros(Attempt attempt, long remainingMicros, double setupMicros) {
+        double workFraction = estimateWorkFraction(attempt);
         double workMicros = Math.max(0, workFraction * (double) remainingMicros);
         return Math.max(
                         MIN_PART_SETUP_FACTOR * setupMicros,
-                        readsPartialInput(attempt.task)
+                        attempt.task.stage.readsPartialInput()
                                 ? Math.sqrt(workMicros * EXTRACT_READER_MICROS)
                                 : 0)
                 / workFraction;
     }
 
-    /** Returns whether each range of {@code task} reads extracts or stripes. */
-    private static boolean readsPartialInput(Task task) {
-        return Positions.hasExtracts(task.stage.plan)
-                || task.stage.inputEdges.findInputGrid() != null;
+    private double estimateWorkFraction(Attempt attempt) {
+        long nowMicros = outbox.getNowMicros();
+        return attempt.task.stage.readsPartialInput()
+                ? attempt.forecast.boundWorkFraction(attempt.getSlotMicros(nowMicros), nowMicros)
+                : attempt.forecast.workFraction;
     }
 
     /**
@@ -521,7 +515,7 @@ public final class AttemptSplitter {
      */
     private int computeMaxPartCount(Candidate candidate) {
         Task task = candidate.attempt.task;
-        if (readsPartialInput(task)) {
+        if (task.stage.readsPartialInput()) {
             return Math.min(
                     MAX_PART_COUNT,
                     (int) Math.sqrt(candidate.remainingMicros / EXTRACT_READER_MICROS)
@@ -531,7 +525,7 @@ public final class AttemptSplitter {
                                             .count());
         }
         if (task.stage.plan.getDivision() != DivisionKind.DIVISION_KIND_BY_ORDINAL
-                || !(task.stage.inputEdges.hasNarrowEdge() || isSequential(task))) {
+                || !(task.stage.inputEdges.hasNarrowEdge() || task.isSequential())) {
             return MAX_PART_COUNT;
         }
         double sendMicros = 1e6 * DivisionCost.estimateSendSeconds(task, network);
@@ -568,7 +562,8 @@ public final class AttemptSplitter {
 
     private void requestSplit(
             Attempt attempt, double keptFraction, int partCount, long partMicros) {
-        attempt.forecast.recordRequest(partCount, partMicros, outbox.getNowMicros());
+        attempt.forecast.recordRequest(
+                partCount, partMicros, estimateWorkFraction(attempt), outbox.getNowMicros());
         outbox.getMessage(attempt.worker)
                 .addSplits(
                         SplitRequest.newBuilder()
