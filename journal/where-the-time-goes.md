@@ -165,6 +165,7 @@ Tasks take 220 s on these machines, so the limits are 231 s and 260 s.
 
 **This is no better than the 1.22 and 1.71 of [an earlier build](many-machines.md#3-does-the-single-protection-model-hold-on-400-workers), although a third fewer bytes were copied.** The simulator had predicted 400 s.
 Seeds and machines differ, and each figure is one run. In the run without faults, two machines each had about 480 slow requests of 6 s, and two others were quarantined as slow, so a regression is neither shown nor excluded.
+The slow requests were later traced to [an older fault](source-tails.md).
 
 ## What stands in the way
 
@@ -181,3 +182,18 @@ The last `crash` night is 176 s above its limit, and the target of 1.5 times the
 
 The rows are rounded shares of the table above, so they add up to 180 s. None is a single fault any more: about half is the price of packets on one-core machines with tunnels.
 The next run should alternate two builds on the same machines and seed, since differences between runs exceed the remaining single gains.
+
+## The 144 GB under `peak`, on 100 workers (35a798fa)
+
+The night took 246 s, and the target is 220 s. Measured and time-scaled, one run.
+
+| Period | Seconds | What happened |
+| --- | --- | --- |
+| Stages 3 to 8 | 84 | Sending takes 27% to 46% of the cores, and tasks 20% to 37%. The first stage's [tail](source-tails.md) is 3 s. That of stage 8 is 7 s, of which one range of one task computed for 4.9 s. |
+| Stage 12 | 98 | The burst at 102 s took half of the fleet. Stages 5, 7 and 8 had one or two copies, so 2,385 partitions of stages 3 to 12 were rebuilt; the inputs were complete at 163 s. The stage's own work is 24 s. |
+| Stages 13 to 17 | 21 | Sending takes up to 43%. |
+| The other stages, mostly one after another | 44 | Their tails are 0.1 to 1.2 s each. The last 10 s are the upload. |
+
+Over the job, tasks had 22% of the machines' time, and sending and steal 45%. It copied 267 GB, of which 143 GB were first copies and 73 GB their repairs after single losses; they did not spare the rebuild.
+All tails together are 25 s, so **no change to tails alone reaches the target.** It needs fewer copied bytes, or protection that survives the burst.
+[Part sizes](part-sizes.md#tried-for-the-tails-under-crash-without-a-gain) lists what was tried for the weighted pipeline's tails.

@@ -162,7 +162,7 @@ public final class ShardRepairer implements JobListener {
     /**
      * Without relays, the last of the attempts that precede the grid would complete the stage
      * before its stripes are sent, and every reader would connect to that attempt's worker. See
-     * journal/busy-workers.md.
+     * journal/source-tails.md.
      */
     private void sendRelays(Attempt attempt) {
         Relays relays = attempt.describeRelays();
