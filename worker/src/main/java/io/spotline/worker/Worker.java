@@ -11,6 +11,7 @@ import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.transport.Inventories;
 import io.spotline.protocol.transport.Transport;
 import io.spotline.worker.concurrent.LoopWatchdog;
+import io.spotline.worker.concurrent.TimeSlices;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.DataDirectory;
 import io.spotline.worker.disk.PartitionAdoption;
@@ -211,6 +212,14 @@ public final class Worker implements AutoCloseable {
                         InetSocketAddress.createUnresolved(config.bindHost(), config.port()));
         relay.setLocalPeer(createPeer());
         supervisor.getCrashRecord().beginRecord(workerId, partitions.getBudgetBytes());
+        // The only CPU of a machine has short slices by default, and its JVM should start quickly.
+        if (config.slotCount() > 1) {
+            List.of(
+                            controlTransport.getEventLoops(),
+                            loopTransport.getEventLoops(),
+                            server.getEventLoops())
+                    .forEach(TimeSlices::shortenSlices);
+        }
         loop.postAction(session::connectCoordinators);
         networkMeter.startReports(loop, session, new ExternalCpuMeter(config.slotCount()));
         shards.startReports(session);

@@ -31,6 +31,7 @@ public enum Libc {
     PROCESS_VM_READV,
     PROCESS_VM_WRITEV,
     PTRACE,
+    SYSCALL,
     WAIT4;
 
     public static final int EINTR = 4;

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -55,6 +56,10 @@ public final class PartitionServer implements AutoCloseable {
                         peers,
                         networkMeter,
                         new AtomicLong());
+    }
+
+    public EventLoopGroup getEventLoops() {
+        return transport.getEventLoops();
     }
 
     /** Starts to listen, and returns the port. */
