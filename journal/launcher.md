@@ -52,6 +52,19 @@ heap, the JVM's limit is 2 MiB lower, so a worker with 15 or more cores and 60 G
 `simulate`. The test passed on 10 cores and failed on 32. The limit is now 29 GiB, and the test sets the core count and memory size
 itself. An explicit `--memory 31g` keeps the cache, and `32g` does not.
 
+### A training run that restarted its worker, or hung
+
+`create-cache` once hung for 13 minutes at a load average near 200, after a planned restart of the recording worker. Its log was not kept. Looking for the cause found two faults.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| `worker.aot` had 39 instead of 88 MB, in one of three builds | A JVM that records a cache does not unload the jobs' classes. After four jobs they counted as a leak, and a check between two jobs restarted the worker. Its successor ran no task, and overwrote the cache. | The recording worker ignores class loaders. |
+| After a kill of the training JVM, the command waited until its timeout of 900 s | The worker kept looking for its cluster, and held the launcher's pipe open. It still did after 120 s. | Each child gets SIGTERM when the training JVM ends. |
+
+Earlier measurements of cold workers may have had the small cache, because the restart depended on the timing.
+The original hang was not reproduced. With its SQL client stopped until the worker had begun its restart, the earlier build only waited until that worker had assembled its cache, and completed.
+That wait is gone with the restart.
+
 ## Ending processes
 
 A shutdown hook does not run after SIGKILL, and a child that watches its parent cannot do so while it is paused. So one shell
