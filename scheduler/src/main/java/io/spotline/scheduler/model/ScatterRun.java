@@ -118,11 +118,6 @@ public final class ScatterRun {
         return runningCount;
     }
 
-    /** Returns the part of the computed branches that is running. */
-    public double getRunningFraction() {
-        return (double) runningCount / Math.max(1, computedCount);
-    }
-
     public long getUnresolvedSlotCount() {
         return unresolvedSlotCount;
     }

@@ -4,7 +4,6 @@ import io.spotline.plan.GridColumns;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.grid.GridPlacement;
 import io.spotline.scheduler.model.Edge;
-import io.spotline.scheduler.model.ScatterRun;
 import io.spotline.scheduler.model.StageGrid;
 import io.spotline.scheduler.model.StageRun;
 import java.util.ArrayList;
@@ -17,13 +16,7 @@ final class ProtectionPolicy {
     /**
      * The admission of branches reserves disk space for this many copies of an ungathered stage.
      */
-    private static final int RESERVED_BRANCH_COPY_COUNT = 2;
-
-    /**
-     * While a smaller part of a scatter runs at once, a burst destroys little of its work, and
-     * further copies cost as much as they save; see journal/branches.md.
-     */
-    private static final double MIN_RUNNING_FRACTION_FOR_COPIES = 0.25;
+    private static final int MAX_BRANCH_COPY_COUNT = 2;
 
     /** The part of the fleet's disks that all copies or shards of one stage may take. */
     private static final double MAX_DISK_FRACTION = 0.15;
@@ -132,7 +125,7 @@ final class ProtectionPolicy {
     private static double findMaxStoredFactor(StageCosts costs) {
         StageRun stage = costs.stage;
         if (stage.branch != null && !stage.isGathered()) {
-            return findMaxBranchFactor(costs, stage.branch.scatter);
+            return MAX_BRANCH_COPY_COUNT;
         }
         double byteCount =
                 stage.branch == null
@@ -143,18 +136,6 @@ final class ProtectionPolicy {
         return Math.min(
                 stage.copies.maxCount,
                 Math.max(diskFactor, stage.risk.blockingSeconds > 0 ? 2 : 1));
-    }
-
-    private static double findMaxBranchFactor(StageCosts costs, ScatterRun scatter) {
-        if (scatter.getRunningFraction() < MIN_RUNNING_FRACTION_FOR_COPIES) {
-            return RESERVED_BRANCH_COPY_COUNT;
-        }
-        double diskFactor =
-                MAX_DISK_FRACTION
-                        * costs.model.diskBudgetBytes()
-                        / (1 + costs.size.storedBytes() * scatter.getRunningCount());
-        return Math.max(
-                RESERVED_BRANCH_COPY_COUNT, Math.min(costs.stage.copies.maxCount, diskFactor));
     }
 
     /** Returns the columns of the grid that the stage has or may get; 0 if it must stay direct. */
