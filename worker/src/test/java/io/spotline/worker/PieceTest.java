@@ -72,11 +72,7 @@ class PieceTest extends TestCluster {
         reader.session().awaitEvent(AWAITING_PIECES_ATTEMPT_ID);
 
         try (ServerSocket silentServer = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
-            Peer silentPeer =
-                    holder.getPeer().toBuilder()
-                            .setWorkerId(99)
-                            .setPort(silentServer.getLocalPort())
-                            .build();
+            Peer silentPeer = createSilentPeer(holder, silentServer);
             sendPieces(reader, head, List.of(silentPeer), piece);
             try (Socket _ = silentServer.accept()) {
                 sendPieces(reader, head, List.of(silentPeer, holder.getPeer()), piece);

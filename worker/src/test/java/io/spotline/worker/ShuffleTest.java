@@ -112,11 +112,7 @@ class ShuffleTest extends TestCluster {
         Node reader = startNode(config -> config.setPeerTimeout(peerTimeout));
         PartitionInfo partition = runSourceTask(holder, 0, LINES);
         try (ServerSocket silentServer = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
-            Peer silentPeer =
-                    holder.getPeer().toBuilder()
-                            .setWorkerId(99)
-                            .setPort(silentServer.getLocalPort())
-                            .build();
+            Peer silentPeer = createSilentPeer(holder, silentServer);
             sendTable(reader, List.of(partition), silentPeer, holder.getPeer());
             leaseTask(reader, createSinkTask(1, 0, 1));
             try (Socket _ = silentServer.accept()) {

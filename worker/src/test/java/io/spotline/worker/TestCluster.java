@@ -38,6 +38,7 @@ import io.spotline.worker.process.Supervisor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -320,5 +321,12 @@ abstract class TestCluster {
                 target,
                 createTransfer(TransferKind.TRANSFER_KIND_COPY, partition)
                         .setSource(source.getPeer()));
+    }
+
+    /**
+     * Returns a peer with workerId=99 at the port of {@code server}, on the host of {@code node}.
+     */
+    static Peer createSilentPeer(Node node, ServerSocket server) {
+        return node.getPeer().toBuilder().setWorkerId(99).setPort(server.getLocalPort()).build();
     }
 }

@@ -6,7 +6,6 @@ import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.SplitRequest;
-import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import org.junit.jupiter.api.Test;
@@ -22,16 +21,13 @@ class CpuWaitTest {
         cluster.submitChain(2, 1, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
         Lease lease = cluster.leases.getLast();
         cluster.startTask(lease);
-        cluster.reportEvent(
-                lease.workerId(),
-                WorkerEvent.newBuilder()
-                        .setProgress(
-                                AttemptProgress.newBuilder()
-                                        .setAttemptId(lease.task().getAttemptId())
-                                        .setRemainingMicros(4_000_000)
-                                        .setCpuWaitFraction(cpuWaitFraction)
-                                        .setDivisibleCount(999)
-                                        .setPositionCount(1000)));
+        cluster.reportProgress(
+                lease,
+                AttemptProgress.newBuilder()
+                        .setRemainingMicros(4_000_000)
+                        .setCpuWaitFraction(cpuWaitFraction)
+                        .setDivisibleCount(999)
+                        .setPositionCount(1000));
         cluster.advanceTime(ageMicros);
         return cluster;
     }

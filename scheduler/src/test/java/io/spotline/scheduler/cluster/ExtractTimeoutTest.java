@@ -3,15 +3,12 @@ package io.spotline.scheduler.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.plan.Positions;
-import io.spotline.protocol.message.DivisionKind;
-import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.ReleasedRange;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -23,13 +20,7 @@ class ExtractTimeoutTest {
 
     @BeforeEach
     void startReader() {
-        cluster.division = DivisionKind.DIVISION_KIND_BY_KEY;
-        LongStream.rangeClosed(1, 9).forEach(workerId -> cluster.addWorker(workerId, 1));
-        cluster.advanceTime(30_000_000);
-        cluster.submitChain(3, 1, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.ADAPTIVE_GRID);
-        cluster.finishStagesBefore(1);
-        reader = cluster.leases.remove();
-        cluster.startTask(reader);
+        reader = cluster.startKeyedTask(9, PolicyKind.ADAPTIVE_GRID);
         releasedRange = Positions.createRange(Positions.KEY_POSITION_COUNT / 2, Positions.END);
     }
 

@@ -6,13 +6,10 @@ import static io.spotline.plan.Positions.createRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.AttemptProgress;
-import io.spotline.protocol.message.DivisionKind;
-import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.SplitRequest;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,28 +24,19 @@ class PartSizeTest {
 
     @BeforeEach
     void startOnlyTask() {
-        cluster.division = DivisionKind.DIVISION_KIND_BY_KEY;
-        LongStream.rangeClosed(1, 400).forEach(workerId -> cluster.addWorker(workerId, 1));
-        cluster.advanceTime(30_000_000);
-        cluster.submitChain(3, 1, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
-        cluster.finishStagesBefore(1);
-        original = cluster.leases.getLast();
-        cluster.startTask(original);
+        original = cluster.startKeyedTask(400, PolicyKind.LINEAGE);
         cluster.advanceTime(300_000);
     }
 
     /** Returns the split request that follows the report. */
     private SplitRequest reportProgress(Lease lease, long remainingMicros, double cpuWaitFraction) {
         cluster.splitRequests.clear();
-        cluster.reportEvent(
-                lease.workerId(),
-                WorkerEvent.newBuilder()
-                        .setProgress(
-                                AttemptProgress.newBuilder()
-                                        .setAttemptId(lease.task().getAttemptId())
-                                        .setRemainingMicros(remainingMicros)
-                                        .setCpuWaitFraction(cpuWaitFraction)
-                                        .setDivisibleCount(9999)));
+        cluster.reportProgress(
+                lease,
+                AttemptProgress.newBuilder()
+                        .setRemainingMicros(remainingMicros)
+                        .setCpuWaitFraction(cpuWaitFraction)
+                        .setDivisibleCount(9999));
         cluster.advanceTime(50_000);
         assertThat(cluster.splitRequests).hasSize(1);
         return cluster.splitRequests.getFirst();

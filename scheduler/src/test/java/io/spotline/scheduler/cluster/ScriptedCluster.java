@@ -2,6 +2,7 @@ package io.spotline.scheduler.cluster;
 
 import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.AttemptPieces;
+import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.CacheLookup;
 import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.DivisionKind;
@@ -250,6 +251,38 @@ final class ScriptedCluster {
         WorkerReport.Builder report = WorkerReport.newBuilder();
         List.of(events).forEach(report::addEvents);
         deliverEvent(new SchedulerEvent.WorkerReported(workerId, report.build()));
+    }
+
+    /** Makes each source task of the next submission read {@code splitBytes} from S3. */
+    void setS3Source(long splitBytes) {
+        graphEditor =
+                graph ->
+                        graph.getStagesBuilder(0)
+                                .getSourceBuilder()
+                                .setGlob("s3://input/*")
+                                .getTasksBuilderList()
+                                .forEach(task -> task.addSplitsBuilder().setEndOffset(splitBytes));
+    }
+
+    /** Starts the only task of a stage that is divided by key, on one of the warm workers. */
+    Lease startKeyedTask(int workerCount, PolicyKind policy) {
+        division = DivisionKind.DIVISION_KIND_BY_KEY;
+        for (long workerId = 1; workerId <= workerCount; workerId++) {
+            addWorker(workerId, 1);
+        }
+        advanceTime(30_000_000);
+        submitChain(3, 1, InputKind.INPUT_KIND_SHUFFLE, policy);
+        finishStagesBefore(1);
+        Lease lease = leases.remove();
+        startTask(lease);
+        return lease;
+    }
+
+    void reportProgress(Lease lease, AttemptProgress.Builder progress) {
+        reportEvent(
+                lease.workerId(),
+                WorkerEvent.newBuilder()
+                        .setProgress(progress.setAttemptId(lease.task().getAttemptId())));
     }
 
     void sendHeartbeat(long workerId) {

@@ -17,13 +17,7 @@ class SourceTailTest {
 
     private List<Lease> finishOtherTasks() {
         cluster.computeMicros = TASK_MICROS;
-        cluster.graphEditor =
-                graph ->
-                        graph.getStagesBuilder(0)
-                                .getSourceBuilder()
-                                .setGlob("s3://input/*")
-                                .getTasksBuilderList()
-                                .forEach(task -> task.addSplitsBuilder().setEndOffset(4_000_000));
+        cluster.setS3Source(4_000_000);
         LongStream.rangeClosed(1, 60).forEach(workerId -> cluster.addWorker(workerId, 1));
         cluster.advanceTime(30_000_000);
         cluster.submitChain(2, 120, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);

@@ -140,13 +140,7 @@ class StoreWaitTest {
 
     @Test
     void duplicatesNoPrefetchThatSharesTheCap() {
-        cluster.graphEditor =
-                graph ->
-                        graph.getStagesBuilder(0)
-                                .getSourceBuilder()
-                                .setGlob("s3://input/*")
-                                .getTasksBuilderList()
-                                .forEach(task -> task.addSplitsBuilder().setEndOffset(PART_BYTES));
+        cluster.setS3Source(PART_BYTES);
         submitChain(16, 8);
         List<Lease> leases = List.copyOf(cluster.leases);
         cluster.finishTask(leases.getFirst(), 1);
