@@ -411,7 +411,7 @@ class ClusterFaults(ProcessFaults):
     def inject_clock_step(self) -> None:
         nodes = (
             self.choose_coordinators()
-            if self.generator.random() < 0.6 or self.clients.configuration.has_retention
+            if self.generator.random() < 0.6
             else self.choose_nodes(self.workers)
         )
         # S3 refuses signatures that are more than 15 minutes off.
@@ -576,7 +576,7 @@ class ClusterFaults(ProcessFaults):
 
 def set_clock_offset(node: Node, seconds: int) -> None:
     """Replace the file from which libfaketime reads the node's clock offset."""
-    path = node.disk.with_suffix(".clock")
+    path = node.clock_file
     path.with_suffix(".new").write_text(f"{seconds:+}\n")
     path.with_suffix(".new").rename(path)
 

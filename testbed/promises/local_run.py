@@ -19,7 +19,7 @@ from promises.faults import (
     set_clock_offset,
 )
 from promises.history import Recorder
-from promises.nodes import Node
+from promises.nodes import CLOCK_LINK_NAME, Node
 from promises.retaining_clients import RetainingClients
 from promises.workload import SPARSE_FILE_BYTES, Workload
 
@@ -63,6 +63,14 @@ def mount_disk(directory: Path, size: str) -> Path:
     return directory
 
 
+def disable_shared_memory(run_directory: Path) -> None:
+    """Without a semaphore, libfaketime exports no FAKETIME_SHARED, which has a process id."""
+    subprocess.run(["mount", "--bind", run_directory, run_directory], check=True)
+    subprocess.run(
+        ["mount", "-o", "remount,bind,ro", SHARED_MEMORY_DIRECTORY], check=True
+    )
+
+
 def run_seed(
     seed: int,
     workload: Workload,
@@ -77,6 +85,10 @@ def run_seed(
     # libfaketime names its semaphores by process id, which repeats in each PID namespace.
     if not directory.resolve().is_relative_to(SHARED_MEMORY_DIRECTORY):
         mount_disk(SHARED_MEMORY_DIRECTORY, disk_size)
+    # A command is reused only if the workers have equal variables.
+    needs_equal_variables = configuration.has_retention and "clock_step" in fault_names
+    if needs_equal_variables:
+        disable_shared_memory(directory)
     disks = mount_disk(directory / "disks", disk_size)
     if configuration.large_job_kind == "wide":
         mount_disk(workload.sparse_file.parent, disk_size)
@@ -131,15 +143,13 @@ def run_seed(
             node.has_default_port = configuration.has_default_ports
         if fault_names and configuration.has_mixed_locales and node.role != "store":
             node.set_locale(seed + index)
-        # libfaketime gives each process other variables, which prevents the reuse of a command.
-        if "clock_step" in fault_names and (
-            node.role == "coordinator"
-            or (node.role == "worker" and not configuration.has_retention)
-        ):
+        if "clock_step" in fault_names and node.role != "store":
             set_clock_offset(node, 0)
             node.environment |= {
                 "LD_PRELOAD": str(find_libfaketime()),
-                "FAKETIME_TIMESTAMP_FILE": str(node.disk.with_suffix(".clock")),
+                "FAKETIME_TIMESTAMP_FILE": CLOCK_LINK_NAME
+                if needs_equal_variables
+                else str(node.clock_file),
                 "FAKETIME_CACHE_DURATION": "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC": "1",
                 "FAKETIME_FORCE_MONOTONIC_FIX": "0",

@@ -17,6 +17,8 @@ from promises.history import Fault, ProcessEvent, Recorder, SignalEffect
 from promises.processes import STOPPED_STATE, list_jvm_states
 from promises.workload import Workload
 
+# A link to the node's `clock_file`, in the working directory of each process.
+CLOCK_LINK_NAME = "clock-offset"
 NOTICE_SECONDS = 2
 SIGNAL_TIMEOUT_SECONDS = 10
 # Language, country, time zone and charset: decimal commas, a dotless i, other digits and eras.
@@ -46,6 +48,7 @@ class Node:
         self.host, self.port = address.split(":")
         self.disk = disk
         self.data_directory = disk / "data"
+        self.clock_file = disk.with_suffix(".clock")
         self.disk_budget = Configuration.worker_disk_budget
         self.slot_count = SLOTS_PER_WORKER
         self.has_default_port = False
@@ -123,6 +126,7 @@ class Node:
             working_directory = log_path.with_name(f"{log_path.name}.cwd")
             working_directory.mkdir()
             (working_directory / "task-log").symlink_to(f"../{log_path.name}.tasks")
+            (working_directory / CLOCK_LINK_NAME).symlink_to(self.clock_file)
             with log_path.with_suffix(".log").open("w") as log:
                 self.process = subprocess.Popen(
                     [*self.command_prefix, self.workload.launcher, *arguments],
