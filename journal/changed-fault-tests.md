@@ -239,3 +239,22 @@ The same review read the new product code. Each of these tests failed before its
 | --- | --- |
 | The leader relayed a result file that was damaged after its commit. | `PlanningTest.relaysNoByteOfACorruptFile` |
 | The policy `none` deleted a command's input before the repetition that finds undeclared nondeterminism. | `NondeterministicCommandTest.keepsACheapInputForTheRepetitionUnderThePolicyNone` |
+
+## The changes after 1856df2f
+
+An independent reviewer (a model), who wrote none of these changes, compared the tests and the checker with 1856df2f.
+
+| Test | Verdict |
+| --- | --- |
+| The checker's seeds from 15500 | Weaker: a failure was removed with the workers' clock steps. [Repaired](bugs/clock-steps-prevent-reuse-in-the-checker.md). |
+| The checker's failure-free runs | As strict. They run in parallel, with the same seeds, and a missing kind of job is now found among all kinds of a run. |
+| `ObservabilityIT`, `ResumeIT`, `WebPageIT`, `PieceTest`, `PlanningTest`, `TracerTest`, `GatedJob` | As strict. They follow new signatures or share a helper, with the same values. |
+| The other changed tests | Stricter: only new cases. |
+
+It also read the previous reviewer's own edits:
+
+| Test | Verdict |
+| --- | --- |
+| The checker's `RUN_TIMEOUT_SECONDS` | As at dd175781, 420 s, except for seeds with branches, which also wait for the collection of caches. |
+| `EnvironmentIT` | Stricter than at dd175781. The job under faults has no cache, the same trace and one more sample, and three BAM files are compared. |
+| `TestCluster.recoverWithoutWorkers` | As strict. It has the statements that it replaced in three tests, in their order. |

@@ -65,7 +65,9 @@ def mount_disk(directory: Path, size: str) -> Path:
 
 def disable_shared_memory(run_directory: Path) -> None:
     """Without a semaphore, libfaketime exports no FAKETIME_SHARED, which has a process id."""
-    subprocess.run(["mount", "--bind", run_directory, run_directory], check=True)
+    # run_directory can be inside it, and a mount with an open file cannot become read-only.
+    for directory in (run_directory, SHARED_MEMORY_DIRECTORY):
+        subprocess.run(["mount", "--rbind", directory, directory], check=True)
     subprocess.run(
         ["mount", "-o", "remount,bind,ro", SHARED_MEMORY_DIRECTORY], check=True
     )
