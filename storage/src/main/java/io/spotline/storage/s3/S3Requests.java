@@ -53,7 +53,10 @@ final class S3Requests {
                     "LimitExceededException",
                     "KMS.ThrottlingException",
                     "IncompleteBody",
+                    // The body was damaged in transit. MinIO has a code of its own for checksums.
                     "BadDigest",
+                    "XAmzContentChecksumMismatch",
+                    "XAmzContentSHA256Mismatch",
                     "InternalError",
                     "ServiceUnavailable",
                     "OperationAborted",

@@ -72,6 +72,9 @@ class S3ErrorTest extends S3MockFixture {
                 "Throttling",
                 "RequestLimitExceeded",
                 "KMS.ThrottlingException",
+                "BadDigest",
+                "XAmzContentChecksumMismatch",
+                "XAmzContentSHA256Mismatch",
                 "RequestTimeoutException"
             })
     void retriesTransientErrorWithStatus400(String code) throws IOException {
