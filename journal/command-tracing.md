@@ -88,7 +88,28 @@ The cost follows the host's load. Each stop wakes an idle virtual core twice, an
 At 5accba7b, with cheaper supervision, 8 samples of 100,000 pairs ran on 8 × 3 of an otherwise idle VM. Four alternating pairs took 528, 466, 443 and 450 compute seconds untraced, and 515, 493, 453 and 465 traced.
 That is -2.5%, 5.8%, 2.3% and 3.3%, so **the goal of 2% is probably missed by about a point.** The first pair waited for its host. The traced runs also retain their data, whose cost was not separated.
 
-| Change, for that pipeline | Effect |
+### Tracing by itself
+
+Measured at d0844a1c on a 32-core VM that ran nothing else, with 8 samples of 100,000 pairs on 8 × 3: 648 commands, and seven alternating pairs after a warm-up. Both builds retained their data.
+The untraced one had `withoutTracing()` in the example, and was patched to omit the [wait for a signal](#no-wait-for-a-signal) too.
+
+| Pair | 1 | 2 | 3 | 4 | 5 | 6 | 7 | Added |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Compute seconds, untraced | 464 | 450 | 442 | 447 | 446 | 385 | 398 | |
+| Traced | 472 | 458 | 480 | 470 | 405 | 409 | 385 | 1.6% by the means, 2.7% by the medians |
+| Per CPU second of the tools, untraced | 1.283 | 1.266 | 1.259 | 1.267 | 1.270 | 1.249 | 1.266 | |
+| Traced | 1.312 | 1.301 | 1.316 | 1.302 | 1.328 | 1.269 | 1.265 | **2.6%** |
+
+The host's speed drifted by 18%, which the last two rows remove, so they are the best estimate: **by itself, tracing misses 2% at this size.** It added 0.7% in the pairs 6 and 7, in which the VM did not wait for its host.
+The median wall time was 21.9 s untraced and 23.7 s traced, with overlapping ranges.
+
+About half of the cost seems to arise once per JVM. With `LocalRunner` on a loaded machine (two runs), the first traced command took 1.1 CPU-seconds more in the JVM, the next 80 took 6 s more, and each later 80 took 2.3 to 4 s more.
+Each worker above ran only 81 commands, so a larger input should cost less. That has not been measured.
+
+The product's traced commands now omit a wait that untraced ones keep. With 2 samples of 50,000 pairs on 2 × 2, at a load of 67 to 96, three alternating pairs took 62.9, 55.1 and 46.7 compute seconds with `--retain 0`,
+and 53.1, 49.2 and 45.8 traced. So turning tracing off gained nothing there. This comparison has not been repeated on an idle machine.
+
+| Change, for the pipeline of bcftools and samtools | Effect |
 | --- | --- |
 | One `lstat` per path and stop | The handler's time fell from 18 to between 10 and 15 ms. The guess that it dominated was wrong: without any decoding, 24 of 28 ms remain. |
 | `fstat` passes the filter | 176 stops instead of 251, and 28 ms instead of 31. Letting every call with `AT_EMPTY_PATH` pass is simpler, but would miss one that has a path. |
