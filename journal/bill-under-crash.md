@@ -68,3 +68,22 @@ Each bill is relative to the run without faults under the same options.
 - Of the 33 s that `crash` added to the network work of a machine of the 100 (measured), 19 s were tunnels, kernel threads, interrupts and steal, outside the worker's process.
 - Idle time that a night without faults has too, as in the input phase and the final upload, is in both terms of the bill. Removing it shortens the night, and *raises* the ratio.
 - The [tails](tails.md) after single losses are the largest part that the engine controls: 38 s under `steady` against 18 s without faults (400 workers, fitted, one night).
+
+## The release's simulated nights
+
+At 473dc0ec, under `crash`, with seeds that nothing was tuned on. The ideal time of 800 × 1 is the profile's 267 s.
+
+| Job | Nights, first seed | Wall time | Bill | Copied |
+| --- | --- | --- | --- | --- |
+| Full size with output and commit, sampled | 30, 41001 | p95 2.68 h, worst 2.69 h | p95 0.296, worst 0.297 | 166 TB |
+| The same at 1856df2f | 30, 40001 | p95 2.70 h, worst 2.75 h | p95 0.298, worst 0.303 | 165 TB |
+| 800 × 1, fitted options; baseline 331 s | 10, 41801 | mean 459 s, **1.72** times the ideal; worst 482 s | mean **0.359**, worst 0.376 | 586 GB |
+| The same with the earlier options | 7, 41801 | mean 428 s, 1.60 times the ideal; worst 439 s | mean 0.345, worst 0.354 | 589 GB |
+| That at 1856df2f | 7, 41801 | mean 429 s, worst 443 s | mean 0.346, worst 0.357 | 597 GB |
+
+The full size meets its targets of 3.2 h and 0.32, on the assumed network `datacenter`. The 800 one-core workers miss 1.55 and a third, and the release's last changes have not moved them.
+
+    benchmarks/full-size/simulate_nights.sh weighted --sample 8 --traces crash --seeds 30 --first-seed 41001
+    bin/spotline simulate-sweep --job-report benchmarks/fleet/weighted-nightly-484-profile.json --workers 800 --cores 1 \
+      --data-scale 1.653 --store-bandwidth 249.6 --time-scale 26 --network overlay --copy-cpu 30 --fetch-cpu 27 \
+      --cold-start 3s --connection-cpu 20ms --election-delay 1s --burst-jitter-s 1000 --traces crash --seeds 10 --first-seed 41801
