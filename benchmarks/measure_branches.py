@@ -279,7 +279,10 @@ def measure_growth(benchmark: Benchmark) -> list[Row]:
 
 
 def measure_hits(benchmark: Benchmark) -> list[Row]:
-    """The cache stays in the scratch directory, so that a later call need not fill it."""
+    """The cache stays in the scratch directory, so that a later call need not fill it.
+
+    Delete it after an interruption, because the cluster would resume the interrupted job.
+    """
     count, cache = benchmark.options.hits, "--cache=nightly"
     directory = benchmark.scratch_directory / f"hits-{count}"
     count_path = directory / "saved-count"

@@ -48,6 +48,8 @@ other, so lineage, division, failover and the worker's data path need no second 
   Two senders are excepted: `timeout`, whose effect depends on the machine, and a process that signals itself, which is how programs pass on a signal from outside.
   The rule goes by the signal's number, because a group kill and a killed helper's threads and parent shells do not have the target's pid.
   A script that starts a missing program and later fails on bad data makes the same system calls as one that fails because the program is missing, so it still fails the job.
+  Its message now names that process's status and the remedy, `command -v`. Order is no evidence: in `absent > x; samtools view x` the later failure is the missing program's.
+  Only a success of another branch without the same program would be. That is not built: the failure usually comes first, and what commands have started is not replicated.
 - **The example** calls variants per sample, and genotypes the gVCFs in the cohort. On one chromosome this gave the same 67 sites as joint calling, with one other genotype.
 
 ## The result cache
@@ -163,8 +165,62 @@ After the changes, one run each. The last two ran at the same time on separate c
 | The same under `crash` (time-scaled, S = 95; 16 revocations), with equal files | 124.0 s = **2.00**, against 1.88 before at S = 64. The cause of the rise was not examined. | 1.30 |
 | 12 samples of 500,000 pairs, batches of 62,500, regions of 500,000, `6x3`, at 4afcbed8 | 314 s = **1.36** times the tools' 4,161 CPU-s ÷ 18; the workers' JVMs used 713 CPU-s | 1.10 |
 | Second night, 100 samples of 50,000 pairs, `4x3`, at 4afcbed8 | 476.7 s of 3,981 s per-sample compute time: 12.0%, and 10.8% without the 48.5 s of the unchanged night's spot check | 12% |
+| Second night, the same samples, `2x3`, at f455c58f, on a loaded machine | 274.2 s of 2,270.2 s: 12.1%, and 11.1% without the spot check's 23.0 s. All seven nights had the expected files. | 12% |
+| 10,000 branches at f455c58f, on 8 cores | Submitted in 8.2 s; 90.3% busy; 1.87 GB; 6.7 times the wall time and 3.0 times the memory of 1,000 | 30 s; 90%; 4 GB; 12 |
 
 The second night meets its target because these samples are larger than the 20,000 pairs of the earlier 13.2%, so a new JVM's warm-up weighs less.
+
+### Every core-second of the example
+
+`measure_sequencing.py` now divides cores × wall time by samples of `/proc`. All figures are measured on `8x3`, once each, on 24 cores of a 32-vCPU VM whose other 8 ran `measure_branches.py`.
+*Large* is 10 samples of 500,000 pairs, with batches of 12,500 and regions of 250,000. It is the smallest job with S ≤ 60, and its mean alignment task of 11 s stands for 11 minutes.
+*Small* is the earlier 100 samples of 50,000 pairs. Under `crash` (time-scaled, 16 revocations, equal files), the ratio uses the tools' time of the run without faults.
+
+| Core-seconds | Large, 2aecd491 | Large, 05756672 | The same, `crash` | Small, 05756672 | The same, `crash` |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Tools, with repeated commands | 3,282 | 2,924 | 3,276 | 1,754 | 1,789 |
+| Workers' JVMs, without compilers | 597 | 378 | 589 | 446 | 632 |
+| Their compilers | 85 | 78 | 164 | 89 | 204 |
+| Coordinators and MinIO | 90 | 78 | 152 | 97 | 178 |
+| Idle, except in the tail | 251 | 114 | 248 | 68 | 164 |
+| Idle in the tail | 61 | 40 | 31 | 23 | 21 |
+| Waiting for the host | 120 | 9 | 7 | 0 | 11 |
+| The rest: kernel threads, killed commands, the client | -9 | 14 | 178 | 15 | 46 |
+| Wall seconds | 186.6 | 151.5 | 193.5 | 103.8 | 126.9 |
+| **Wall time ÷ (tools ÷ cores)** | **1.36** | **1.24** | **1.59** | **1.42** | **1.74** |
+| Target | 1.10 | 1.10 | 1.30 | 1.10 | 1.30 |
+
+f455c58f also gave 1.24, and 2aecd491 gave 1.62 under `crash`. The small size had 1.53 and 2.00 before. Two things changed together between the first two columns, so neither was measured by itself:
+
+- A task no longer keeps its slot for 200 ms after a traced command. The slot time of `samtools markdup` fell from 184 to 105 s.
+- The VM's memory was written once before the later runs. The first write to a page waits for the host, and the time counts as the worker's or as steal. This is a property of the machine, and no gain of Spotline.
+
+**1.10 is out of reach on shared cores.** It allows 292 core-seconds beside the large size's tools. Compilers and coordinators take 156, whatever the data. The workers take 378, or 76 µs per pair, in a flat profile:
+
+| CPU-s of 123, for 1.5M pairs on a loaded machine | |
+| --- | ---: |
+| Compilers and collector | 28 |
+| Deflating the BAM files, which is samtools' work in the script | 13 |
+| Tracing and supervising commands | 11 |
+| Decoding BAM, and formatting SAM | 9 |
+| Ties in sorts | 4 |
+| Everything else, with no method above 3.5 | 58 |
+
+Without any idle core the ratio would be 1.19. Halving the workers' time as well would give 1.13.
+
+**1.30 under `crash` is out of reach on 8 workers.** Two bursts take five and four of them, and workers are absent for 6.6% of the slot time (307 s), so even 1.24 without any other cost becomes 1.33.
+Of the large size's 1,008 further core-seconds, repeated and killed commands take about 520, the workers 211 (36 GB of copies, and cold code), new JVMs' compilers 86, coordinators 74, and idle cores 125.
+At the small size nearly no command is repeated. There, 16 new workers and two new coordinators weigh most, and their start does not scale with S.
+
+That is the probable reason why 1.88 became 2.00: the faster job had S = 95 instead of 64, and so the same 16 starts in less time. Its tools also took 1,489 instead of 1,992 CPU-s, which raises every fixed cost's share.
+The wall time under `crash` had fallen from 156 to 124 s. [A small worker cache](launcher.md#a-training-run-that-restarted-its-worker-or-hung) may have added to it.
+
+| Tried | Result |
+| --- | --- |
+| More than two copies of a branch's stages, if the disks have room | Simulated, 12 `crash` nights of 10 samples: the mean overhead fell from 1.153 to 1.098, and the worst from 1.396 to 1.130. For 125 samples on 100 workers it gained nothing, and doubled the copied bytes. |
+| The same, only while a quarter of the branches run (e1b8f82e) | Measured once: 43 instead of 77 repeated alignments, but 73 instead of 36 GB of copies, and 717 instead of 279 idle core-seconds, probably because all workers and MinIO shared one disk. The ratio was 1.56 against 1.59, with tools that ran 14% faster. Reverted. |
+
+Not tried: shorter tasks for keyed commands. Hashing 40 batches into 25 tasks gives one of 37 s, so the first sample's alignment ended after 86 of 147 s, and a burst finds most alignments unread.
 
 ### 100,000 hits
 
@@ -181,7 +237,20 @@ The first such job that ran to its end failed: one task gathered all branches, o
 The gains were not measured one by one. Before them the submission took 245 s, of which about 100 were a repetition after a pause had ended the leader's term.
 After them, five such jobs completed with the right output at 33a45895, on 8 cores with the store on tmpfs, and with at most 3.6 GB resident in the leader. Their first tasks started after
 **71, 76, 77, 83 and 112 s**, at load averages of 33, 55, 79, 186 and 220 on 32 cores, against a target of 60 s. They ended 40 to 136 s later. No run had an idle machine.
-The client still uses 58 to 68 CPU-s, and its first definition of the branches has one thread. Planning those concurrently, or computing the identities in that pass, has not been tried.
+
+A profile at 1856df2f, at a load average of 70, divided 73 s into 48 in the client, 5 to pin the inputs, 2 for the keys, 9 for the stand-in store's listing, 5 for entries that the index lacked, and 4 for the commit and the adoption.
+
+| Change | Effect (measured on a loaded machine) |
+| --- | --- |
+| The second definition of a branch reuses the first one's call sites | Stack walks fell from 23 to 10 CPU-s, all of them under the definitions' lock, and the client from 73 to 52. |
+| No thread for the only file of a source | Those took 2 CPU-s in the leader. |
+| A coordinator's young generation has at most 64 MB per core | The submission's 300 MB survive, and one collection copied them. With two processors it took 803 ms, and the leader lost its term. With the limit, the longest pause was 315 ms at a higher load, and the term was kept (one run each). Its cost for a large fleet was not measured. |
+| An estimated depth for the stack walker; testing a listing's prefix first | No gain. Each page of a directory's listing reads all its names. |
+
+**The target of 60 s is not shown.** Before these changes the first task started after 73 and 89 s, at load averages of 70 and 120. After the first two it started after 73 and 91 s, at 70 and 110, on
+restarted coordinators with two processors, and with all three after about 120 s at 250. All five outputs were right. The load hides any gain in wall time.
+An idle machine is still unmeasured: beside other benchmarks, saving the 100,000 entries takes over 14 minutes, and two attempts ended before that.
+The client's first definition of the branches has one thread, and takes 19 CPU-s. Planning those concurrently has not been tried.
 
 ## Open
 
