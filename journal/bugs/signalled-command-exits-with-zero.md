@@ -5,6 +5,9 @@
 - Cause: The sentinel was closed as soon as a command had succeeded. Only failures waited for its signal.
 - Fix: One `SignalSentinel` runs from a task's first command until 200 ms after the task's work. Its signal also replaces an earlier
   failure, such as a truncated record. Waiting after each command would cost 200 ms per key of `pipeByKey`.
-- Cost: 200 ms per task that runs commands, unless [tracing shows](../command-tracing.md#no-wait-for-a-signal) that they got no signal. A signal that reaches only the command, or the sentinel over 200 ms after the task's end, is not
-  detected.
-- Test: `CommandIsolationTest.rejectsStatusZeroIfTheSignalReachesTheCommandFirst`
+- Cost: 200 ms per task that runs commands, unless [tracing shows](../command-tracing.md#no-wait-for-a-signal) that they got no signal.
+- Second fix: The sentinel misses a signal that reaches only the command, or itself over 200 ms later. With a gap of 600 ms, a reviewer (a model) saw truncated output accepted in 8 of 48 runs.
+  The tracer now reads the sender of each SIGHUP, SIGINT, SIGQUIT and SIGTERM, and the attempt is repeated if that is none of the command's processes. Rejecting every signal would break `timeout` and scripts that end a background process.
+- Limit: For an untraced command, an execution with such a signal and one whose output is really that short give the worker the same bytes and status. The guarantees state the assumption.
+  The tracer also misses a signal that a program blocks and reads through `signalfd` or `sigwait`, and one to a server that the command talks to. Only the sentinel covers those.
+- Test: `CommandIsolationTest.rejectsStatusZeroIfTheSignalReachesTheCommandFirst`, `rejectsStatusZeroAfterASignalToTheCommandAlone`

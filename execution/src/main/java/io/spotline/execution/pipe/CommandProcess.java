@@ -313,6 +313,11 @@ final class CommandProcess implements Closeable {
             failure = waitForEndOfSession();
         }
         checkCancellation();
+        if (failure == null && process.getExternalSignal() != 0) {
+            throw new InterruptedIOException(
+                    "command %s was interrupted by signal %d from another process, so its output may be incomplete"
+                            .formatted(argumentText, process.getExternalSignal()));
+        }
         if (outputCopier != null) {
             outputCopier.checkFailure(argumentText);
         }

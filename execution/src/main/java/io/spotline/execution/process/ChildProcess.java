@@ -51,6 +51,7 @@ public final class ChildProcess implements Closeable {
     private final ReadableByteChannel errors;
     private final CountDownLatch exitLatch = new CountDownLatch(1);
     private final CountDownLatch monitorEndLatch = new CountDownLatch(1);
+    private final @Nullable ProcessTracer tracer;
     private volatile boolean isTraced;
     private volatile boolean isUnsignalled;
     private volatile int leaderPid;
@@ -64,6 +65,7 @@ public final class ChildProcess implements Closeable {
             Path workingDirectory,
             @Nullable ProcessTracer tracer)
             throws IOException {
+        this.tracer = tracer;
         CompletableFuture<Boolean> spawn = new CompletableFuture<>();
         CompletableFuture<Boolean> handshake = new CompletableFuture<>();
         try {
@@ -90,7 +92,7 @@ public final class ChildProcess implements Closeable {
                                 return;
                             }
                             spawn.complete(true);
-                            monitorProcess(tracer, handshake);
+                            monitorProcess(handshake);
                         };
                 Thread thread =
                         Thread.ofPlatform().daemon().name("pipe-monitor").unstarted(monitor);
@@ -162,6 +164,11 @@ public final class ChildProcess implements Closeable {
         return isUnsignalled;
     }
 
+    /** See {@link ProcessTracer#getExternalSignal}. Returns 0 without a tracer. */
+    public int getExternalSignal() {
+        return tracer == null ? 0 : tracer.getExternalSignal();
+    }
+
     public Optional<ProcessExit> findExit() {
         return Optional.ofNullable(exit);
     }
@@ -204,8 +211,7 @@ public final class ChildProcess implements Closeable {
         }
     }
 
-    private void monitorProcess(
-            @Nullable ProcessTracer tracer, CompletableFuture<Boolean> handshake) {
+    private void monitorProcess(CompletableFuture<Boolean> handshake) {
         try {
             programPid = readProgramPid();
             isTraced = tracer != null && tracer.attachProcess(programPid);
@@ -214,7 +220,7 @@ public final class ChildProcess implements Closeable {
             killProcesses();
             handshake.completeExceptionally(failure);
         }
-        waitForProcesses(tracer);
+        waitForProcesses();
         monitorEndLatch.countDown();
     }
 
@@ -235,7 +241,7 @@ public final class ChildProcess implements Closeable {
     }
 
     /** Returns once all tracees have exited too, because their system calls need the tracer. */
-    private void waitForProcesses(@Nullable ProcessTracer tracer) {
+    private void waitForProcesses() {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment statusMemory = arena.allocate(JAVA_INT);
             MemorySegment usage = arena.allocate(JAVA_LONG, USAGE_LONG_COUNT);

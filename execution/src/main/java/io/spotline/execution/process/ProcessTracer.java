@@ -15,6 +15,12 @@ public interface ProcessTracer {
     /** Returns the signals that the processes have sent to each other so far. */
     Set<Integer> listSentSignals();
 
+    /**
+     * Returns the last signal with which another process has asked one of the processes to
+     * terminate, or 0. Any thread may call this.
+     */
+    int getExternalSignal();
+
     /** Returns whether no signal so far, except SIGKILL, can have affected the processes. */
     boolean excludesSignals();
 }

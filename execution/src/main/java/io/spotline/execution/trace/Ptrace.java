@@ -10,6 +10,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one tracing thread. Each fails if the tracee has been killed meanwhile. */
@@ -35,6 +36,7 @@ final class Ptrace {
     private static final int PTRACE_SETREGS = 13;
     private static final int PTRACE_DETACH = 17;
     private static final int PTRACE_SYSCALL = 24;
+    private static final int PTRACE_GETSIGINFO = 0x4202;
     private static final int PTRACE_SEIZE = 0x4206;
     private static final int PTRACE_INTERRUPT = 0x4207;
     private static final int PTRACE_LISTEN = 0x4208;
@@ -46,6 +48,7 @@ final class Ptrace {
     private static final int REGISTER_COUNT = 27;
     private static final int SYSCALL_INFO_BYTES = 88;
     private static final int SYSCALL_INFO_EXIT = 2;
+    private static final int SI_USER = 0;
     private static final int WALL = 0x40000000;
     private static final int EFAULT = 14;
     private static final int ESRCH = 3;
@@ -110,6 +113,19 @@ final class Ptrace {
                 buffer.get(JAVA_LONG, 8),
                 buffer.get(JAVA_LONG, 24),
                 buffer.asSlice(32, 6 * Long.BYTES).toArray(JAVA_LONG));
+    }
+
+    /**
+     * Returns the process that has sent the signal of this stop with {@code kill}, by its id in the
+     * PID namespace of {@code pid}. That is 0 for a sender outside the namespace.
+     */
+    OptionalInt readSignalSender(int pid) throws IOException {
+        checkResult(
+                "PTRACE_GETSIGINFO",
+                Libc.PTRACE.callFunction(PTRACE_GETSIGINFO, pid, 0, buffer.address()));
+        return buffer.get(JAVA_INT, /* si_code */ 8) == SI_USER
+                ? OptionalInt.of(buffer.get(JAVA_INT, /* si_pid */ 16))
+                : OptionalInt.empty();
     }
 
     long[] readRegisters(int pid) throws IOException {

@@ -21,6 +21,7 @@ final class Tracer implements ProcessTracer {
 
     private final Ptrace ptrace = new Ptrace();
     private final IgnoredSignals ignoredSignals = new IgnoredSignals(ptrace);
+    private final ExternalSignals externalSignals = new ExternalSignals(ptrace);
     private final Map<Integer, AccessRecorder.Completion> completionsByPid = new HashMap<>();
     private final Set<Integer> sentSignals = new HashSet<>();
     private final AccessRecorder recorder;
@@ -54,6 +55,7 @@ final class Tracer implements ProcessTracer {
     public void handleStop(int pid, int waitStatus) {
         int signal = waitStatus >> 8 & 0xff;
         int event = waitStatus >> 16;
+        externalSignals.addProcess(pid);
         if (event == EVENT_STOP && signal != SIGTRAP) {
             ptrace.listenToProcess(pid);
             return;
@@ -64,6 +66,7 @@ final class Tracer implements ProcessTracer {
             try {
                 recorder.beginStop(pid);
                 if (isSignal) {
+                    externalSignals.handleSignal(pid, signal);
                     ignoredSignals.handleSignal(pid, signal);
                 } else if (event == 0 || event == EVENT_SECCOMP) {
                     handleSyscall(pid, event, ptrace.readSyscallInfo(pid));
@@ -121,6 +124,11 @@ final class Tracer implements ProcessTracer {
     @Override
     public Set<Integer> listSentSignals() {
         return Set.copyOf(sentSignals);
+    }
+
+    @Override
+    public int getExternalSignal() {
+        return externalSignals.getLastSignal();
     }
 
     /** An unproven command can have a peer outside its descendants, which a signal also ends. */

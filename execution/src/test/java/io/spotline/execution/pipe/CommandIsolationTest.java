@@ -4,6 +4,7 @@ import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.InstanceOfAssertFactories.PATH;
 
 import io.spotline.api.Command;
 import io.spotline.api.Dataset;
@@ -22,12 +23,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The signals, the session and the stderr of commands. */
 @Timeout(60)
@@ -82,6 +85,36 @@ class CommandIsolationTest {
                                                 }));
 
         assertThat(failure).hasMessageContaining("interrupted by signal 15");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"HUP", "TERM"})
+    void rejectsStatusZeroAfterASignalToTheCommandAlone(String signal) throws Exception {
+        TaskFailedException failure = catchExternalSignal(signal, UnaryOperator.identity());
+
+        assertThat(failure).hasMessageContaining("interrupted by signal");
+    }
+
+    @Test
+    @ExpectedToFail("Without a tracer, the exit status is all that a worker observes.")
+    void rejectsStatusZeroAfterASignalToAnUntracedCommandAlone() throws Exception {
+        assertThat(catchExternalSignal("TERM", Command::withoutTracing))
+                .hasMessageContaining("interrupted by signal");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "trap : TERM; kill $$",
+                "sleep 60 & sleep 0.1; kill $!; wait",
+                "timeout 0.1 sleep 60",
+                "unshare -rpf sh -c 'sleep 60 & sleep 0.1; kill $!; wait'"
+            })
+    void acceptsSignalsThatACommandSendsToItsOwnProcesses(String script) throws Exception {
+        assertThat(catchFailure(script + "; cat")).isNull();
+        try (var parts = Files.list(directory.resolve("output/lines"))) {
+            assertThat(parts).singleElement(PATH).hasContent("a\n");
+        }
     }
 
     /** A piece or run outlives its attempt, so the check at the attempt's end is too late. */
@@ -228,9 +261,28 @@ class CommandIsolationTest {
                 .forEach(ProcessHandle::destroy);
     }
 
+    private TaskFailedException catchExternalSignal(String signal, UnaryOperator<Command> configure)
+            throws Exception {
+        Path pidFile = directory.resolve("pid");
+        String killScript = "until test -s $0; do sleep 0.05; done; kill -$1 $(cat $0)";
+        Process signaller =
+                new ProcessBuilder("sh", "-c", killScript, pidFile.toString(), signal).start();
+        try {
+            String script = "trap 'exit 0' $1; cat; echo $$ >$0; while :; do sleep 0.05; done";
+            return catchFailure(
+                    configure.apply(
+                            Command.create("sh", "-c", script, pidFile.toString(), signal)));
+        } finally {
+            signaller.destroy();
+        }
+    }
+
     private TaskFailedException catchFailure(String script) throws Exception {
+        return catchFailure(Command.create("sh", "-c", script));
+    }
+
+    private TaskFailedException catchFailure(Command command) throws Exception {
         String input = Files.writeString(directory.resolve("input"), "a\n").toString();
-        Command command = Command.create("sh", "-c", script);
         return catchFailure(
                 pipeline ->
                         pipeline.readText(input)

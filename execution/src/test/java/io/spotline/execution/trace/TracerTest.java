@@ -92,6 +92,11 @@ class TracerTest {
         }
 
         @Override
+        public int getExternalSignal() {
+            return tracer.getExternalSignal();
+        }
+
+        @Override
         public boolean excludesSignals() {
             return tracer.excludesSignals();
         }
