@@ -128,4 +128,23 @@ Commit 9c1b603f, 154 core-hours: 314 s without faults (1.25), and 436 s under `c
 
 The ratios of questions 7 and 8 are no better than those of questions 3 and 4, but each was one run, with another seed and other machines. The emulated fleet shows a quarter of the cost of copies,
 and the simulator was 9% too optimistic, so neither can decide. This needs both builds alternately on the same machines and seeds, three times each. 100 workers are the smallest fleet with a target.
-The same machines repeat the 144 GB and the reference of question 2, which fit no single machine.
+
+## 10. Does the reference reach 48 workers sooner, now that idle workers download it early?
+
+The [change](side-files.md#downloading-during-the-source-stage) was measured with 64 MiB on equal links. 48 copies of 3 GB fit no single machine, so this repeats question 2.
+
+Commit 55e10fb9, measured on 49 two-core machines with `measure_side_files.py`, in three alternating rounds: 9 core-hours. The store delivered 1.001 times the file in every run.
+
+| Case | Seconds | ÷ one worker | Question 2 |
+| --- | --- | --- | --- |
+| One worker | 17.1, 17.2, 17.4 | | 21.3, 25.9 s |
+| 48 workers, the median | 42.2, 42.7, 42.6 | 2.5 | 49.5, 39.7 s |
+| The last but one | 50.1, 49.1, 57.1 | 2.9, 2.8, **3.3** | |
+| The last | 65.6, 68.6, 65.0 | **3.8, 4.0, 3.7** | 72.9, 68.0 s |
+| That last machine as the only worker, one run | 47.9 | 2.8 | |
+
+**The target of 3 is missed, and the ratio is worse than in question 2,** because the single worker was faster. The local gain does not show: the median is the same.
+
+- **The slowest machine sets the ratio.** The same one was last in all rounds. It hashed 1.5 GB in 7.3 s, where the median machine took 1.9 s, and lost four times the median to its host.
+  By itself it needs 2.8 times as long as the single worker, so no distribution could leave a margin. Among 47 others it needs 1.4 times its own time.
+- **The others are bound by their cores.** Each receives and sends the file through a tunnel, at about 20 CPU-seconds per GB for both ends together. For 3 GB that is 30 s on two cores, before hashing and writing.
