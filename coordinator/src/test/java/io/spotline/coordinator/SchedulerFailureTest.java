@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.ClusterStatus;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerCommand;
@@ -81,6 +82,9 @@ class SchedulerFailureTest extends SingleMemberFixture {
                                                             new SchedulerCommand.ProposeRecords(
                                                                     List.of(record)));
                                     case "createJobReport" -> Optional.empty();
+                                    case "createFleetStatus" -> ClusterStatus.getDefaultInstance();
+                                    case "createWorkerStatuses" -> List.of();
+                                    case "getUsableWorkerCount" -> 0;
                                     default -> null;
                                 });
     }
