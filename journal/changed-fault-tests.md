@@ -258,3 +258,14 @@ It also read the previous reviewer's own edits:
 | The checker's `RUN_TIMEOUT_SECONDS` | As at dd175781, 420 s, except for seeds with branches, which also wait for the collection of caches. |
 | `EnvironmentIT` | Stricter than at dd175781. The job under faults has no cache, the same trace and one more sample, and three BAM files are compared. |
 | `TestCluster.recoverWithoutWorkers` | As strict. It has the statements that it replaced in three tests, in their order. |
+
+Three tests failed in CI at a load average of 160. In each case the second reader (a model) did not write the change.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `BranchesIT.keepsEntriesOfConcurrentJobsAndDeletionsAcrossRecoveries` | Its copy of the cache skips an object that the leader deletes between the listing and the read. | As strict. The copy equals that of a later listing, and must now hold at least four entries. |
+| `SchedulerFailureTest` | Its scheduler without reports answers status queries with empty values instead of null. | As strict. It still gives no job report, so the excluded branch must come from the leader's records. |
+| `JobTemplateIT` | No worker can load the template's job until the fault log has both revocations. | Every assertion is unchanged, and the job can no longer end on the initial workers. |
+
+`JobTemplateIT` had reported no revocation, and kept no logs. Its job takes 1 to 1.6 s, and the client starts the trace after the submission's reply, usually 0.2 to 0.3 s late.
+Eight plain runs counted both revocations. With the client paused for 15 s during the submission, the job ended first and counted none in 2 of 2 runs; the gated job counted both in 2 of 2 (measured).
