@@ -522,3 +522,52 @@ Seed 23115 failed `failed_branches` at 1856df2f. A leader that `recover` was sto
 Such a report now takes them from the job's logged records (`SchedulerFailureTest.reportsAnExcludedBranchWhileNoSchedulerHasTheJob`).
 By reading, a final report could also lack an exclusion that was logged between its creation and its commit. The state machine adds those, as it does for checkpoints
 (`MetadataStateTest.keepsExclusionsThatOvertakeTheEnd`).
+
+## An independent check of release 0.5.0
+
+**At `90f4ea88`, no promise below was violated.** The tester (a model) wrote none of the product, and used the brief, the manual and clients, jobs and a checker of its own, which are not in this repository.
+A campaign has four clusters of real processes, with three coordinators each and a network namespace per node. It takes under 8 minutes.
+
+| Cluster | Workers | Faults |
+| --- | --- | --- |
+| Baseline | 3 | None. It gives the expected bytes. |
+| Mixed | 5 | Kills, pauses and partitions of workers and the leader; old and empty disks; all coordinators with empty disks, also with all workers; shortages; a killed or paused store |
+| Signals, on MinIO | 5 | SIGTERM to the supervisor, its group, or all processes of a running or paused machine; SIGHUP and SIGINT; flipped bits in uploads; truncated downloads. Most commands answer a signal with status 0 and partial output. |
+| Uneven keys | 13 | Kills, notices, pauses and partitions of workers; half of them lost at once; a killed, paused or erased leader |
+
+All figures are measured, on 32 cores at load averages of up to 220. Each row includes the baseline's 17 jobs. No job failed or remained unfinished.
+
+| Commit | Seed | Recorded API requests | Faults of nodes | Damaged transfers | Completed jobs | Cancelled jobs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `55e10fb9` | 101 | 4,960 | 106 | 207 | 187 | 9 |
+| `55e10fb9` | 102 | 4,779 | 102 | 294 | 146 | 11 |
+| `55e10fb9` | 103 | 4,881 | 107 | 164 | 111 | 9 |
+| `90f4ea88`, also with signals to the commands alone | 104 | 5,105 | 104 | 421 | 187 | 11 |
+
+| Promise | Evidence |
+| --- | --- |
+| Output is byte-identical, also after division and `--resume` | SHA-256 against the baseline for six kinds of job; records against plain Python. One key has half of a join's rows. Seed 104 had 2,052 splits and 10 resumed jobs. |
+| Partial output is never visible; cancellation is final | S3 and directory outputs, polled while their jobs run |
+| Split gzip and paired FASTQ | Sums that depend on each record's content and index, from files of 61 and 41 MB in three tasks |
+| CRAM and BAM | samtools, with region reads through the BAM indexes |
+| SQL by command, REST and Python; `COPY`; batch functions by SQL and Python | Five queries against DuckDB |
+| `pipe` and `pipeByKey` lose no row; side directories | Every row against Python |
+| Branches and caches | Every row, while clients change the samples, an argument, a side directory and a traced file, and delete the cache |
+| Failed branches | Report and manifest name exactly the sample with truncated gzip and the one whose command fails. |
+| Nondeterministic commands, also in cached branches | Each row once, one random tag per batch, and equal rows for two consumers |
+| Verified uploads | The outputs, despite the flipped bits |
+| Submissions survive, also if every coordinator loses its disk | One job per idempotency key, and each job in every later list |
+| Stalls, final states, times, counters | No `running` or `failed` from 6 s into a shortage; no change of a final report; no decrease of a time or of the checkpoint count; counters against the reference |
+| Named tokens | Valid and revoked tokens on every coordinator; 403 for a role that is too low |
+| Webhook | Each ended job, in order and with its final state, although the receiver answers a quarter with 500. Stall events were only counted. |
+
+The checker rejected each of 23 damaged histories and outputs in every campaign.
+
+**Not checked:** the order of a checkpoint's uploads and record, rollback past a checkpoint, cleanup, exports and the accuracy of compute time, which `bin/check-promises` covers;
+notices from a cloud's metadata service, environments, untraced commands, upgrades, backups, autoscaling, AWS, the deadline and the bill.
+
+| Find | With the trigger | Without it, and after the fix |
+| --- | --- | --- |
+| MinIO's refusal of a damaged upload counted as the task's failure, which failed jobs and quarantined healthy workers. | At `f455c58f`, 2 of 77 jobs failed; with more flipped bits, 13 of 47 failed or were refused. | 52 of 52 completed without flipped bits. At `55e10fb9`, 37 of 37 completed despite 1,513. |
+| A [signal to a command alone](bugs/signalled-command-exits-with-zero.md), or 1.5 s before its worker, lost rows. A reviewer found this; the first three campaigns signalled no command without its worker, and missed it. | At `55e10fb9`, 15 of 31 completed jobs had wrong output. | At `90f4ea88`, 18 of 18 were right under the same kinds of fault. |
+| Revocations count toward the five lost planners that end a REST submission, as [documented](../docs/reference/submitting.md#planning). | On two cores, with a busy worker revoked every 3 s, 5 of 17 submissions got `planning_failed` (one run, at `f455c58f`). | None did in the campaigns. It is unchanged. |
