@@ -49,6 +49,11 @@ Scattering, sorting and lookups fell from 62 to 53 of about 400, which is **with
 Before these changes (dd175781, second job, medians of three), only `iterative` was slower than 0.4.0, with 3.37 against 3.14 s; it now takes 2.93 against 3.09.
 Not rerun against 0.4.0 since then: `multi-join` (1.41 against 1.42), `iterative-join` (4.35 against 4.96) and `sort` (3.18 against 3.58).
 
+## Roofline
+
+The limits in [performance.md](../docs/reference/performance.md#roofline) are for a job whose tasks inflate 11.5 GB, write about 25 GB of records and read 38 GB, while about 10 GB cross sockets. They
+use one core's rates in GB/s: inflation 0.85, a newline scan 6.5, `memcpy` and XXH3 10, CRC32C 28, a file write 2.7, and both ends of TLS 0.9. No engine method has over 4% of the samples.
+
 ## What failed
 
 | Attempt | Result |

@@ -145,3 +145,7 @@ Conditions are data, not functions: job code before the division's gate would ne
 6. A final sort takes three stages of about 10 ms, and a shared plan one more before its shuffle.
 7. `generate_series` has up to 1,024 tasks, like `range`, and so has its result that many files. Fewer tasks would serialize a short series that feeds expensive work.
 8. `toString` of generated records uses reflection, so reuse treats their stages as opaque.
+
+## The small query on an idle machine
+
+`measure_small_query.py --queries 12 --api` at f58542db, once: as a command, a median of 0.96 s, 2.65 s for the first and 1.29 s for the worst other; as a request 0.40, 0.41 and 0.46 s.
