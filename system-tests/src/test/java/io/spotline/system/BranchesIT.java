@@ -17,6 +17,7 @@ import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.output.OutputReader;
 import io.spotline.system.jobs.SampleBranchesJob;
 import io.spotline.testsupport.TestEnvironments;
@@ -447,8 +448,15 @@ class BranchesIT {
                     new StoreLayout(cluster.client.getClusterStatus().getStoreUri()).getCachesUri();
             Map<String, byte[]> contentsByUri = new HashMap<>();
             for (ObjectInfo object : cluster.store.listObjects(cachesUri)) {
-                contentsByUri.put(object.uri(), cluster.store.readBytes(object.uri()));
+                try {
+                    contentsByUri.put(object.uri(), cluster.store.readBytes(object.uri()));
+                } catch (ObjectNotFoundException _) {
+                    // The leader has deleted an entry that the concurrent job superseded.
+                }
             }
+            assertThat(contentsByUri.keySet())
+                    .filteredOn(uri -> uri.contains("/entries/"))
+                    .hasSizeGreaterThanOrEqualTo(4);
             cluster.client.deleteCache("nightly");
             for (Map.Entry<String, byte[]> object : contentsByUri.entrySet()) {
                 cluster.store.putBytes(object.getKey(), object.getValue());
