@@ -237,6 +237,15 @@ final class CommandProcess implements Closeable {
         return process.isUnsignalled();
     }
 
+    /** Call before output is accepted: a signal handler can end it early, without an error. */
+    void checkExternalSignal() throws InterruptedIOException {
+        if (process.getExternalSignal() != 0) {
+            throw new InterruptedIOException(
+                    "command %s was interrupted by signal %d from another process, so its output may be incomplete"
+                            .formatted(argumentText, process.getExternalSignal()));
+        }
+    }
+
     Optional<ProcessExit> findExit() {
         return process.findExit();
     }
@@ -313,10 +322,8 @@ final class CommandProcess implements Closeable {
             failure = waitForEndOfSession();
         }
         checkCancellation();
-        if (failure == null && process.getExternalSignal() != 0) {
-            throw new InterruptedIOException(
-                    "command %s was interrupted by signal %d from another process, so its output may be incomplete"
-                            .formatted(argumentText, process.getExternalSignal()));
+        if (failure == null) {
+            checkExternalSignal();
         }
         if (outputCopier != null) {
             outputCopier.checkFailure(argumentText);

@@ -159,6 +159,7 @@ final class Interpreter implements BatchReader.Source, Closeable {
     private boolean readStatus() throws IOException {
         ByteBuffer status = ByteBuffer.allocate(STATUS_BYTES).order(LITTLE_ENDIAN);
         readFully(status.array(), STATUS_BYTES);
+        getProcess().checkExternalSignal();
         if (status.getInt() != STATUS_MARKER) {
             throw new CommandFailedException(
                     "the interpreter %s wrote \"%s\" to its standard output before it ran the function"

@@ -335,6 +335,31 @@ class BatchFunctionTest {
                 .hasMessageContaining("was killed after its timeout of 2.0 s");
     }
 
+    @Test
+    void rejectsABatchThatAnotherProcessHasInterrupted() throws Exception {
+        Path pidFile = directory.resolve("pid");
+        PythonFunction function =
+                createFunction(
+                        """
+                        import pathlib, signal, time
+                        def run(batch):
+                            signals = []
+                            signal.signal(signal.SIGTERM, lambda number, _: signals.append(number))
+                            pathlib.Path("%s").write_text(str(os.getpid()))
+                            while not signals:
+                                time.sleep(0.05)
+                            return batch.slice(0, 1)
+                        """
+                                .formatted(pidFile));
+        Process signaller = CommandIsolationTest.startSignaller(pidFile, "TERM");
+        try {
+            assertThatThrownBy(() -> mapNumbers(2, function))
+                    .hasMessageContaining("interrupted by signal 15");
+        } finally {
+            signaller.destroy();
+        }
+    }
+
     private PythonFunction createFunction(String code) throws IOException {
         return createFunction(code, UnaryOperator.identity());
     }

@@ -261,12 +261,16 @@ class CommandIsolationTest {
                 .forEach(ProcessHandle::destroy);
     }
 
+    /** Starts a process that sends {@code signal} once {@code pidFile} names its receiver. */
+    static Process startSignaller(Path pidFile, String signal) throws Exception {
+        String script = "until test -s $0; do sleep 0.05; done; kill -$1 $(cat $0)";
+        return new ProcessBuilder("sh", "-c", script, pidFile.toString(), signal).start();
+    }
+
     private TaskFailedException catchExternalSignal(String signal, UnaryOperator<Command> configure)
             throws Exception {
         Path pidFile = directory.resolve("pid");
-        String killScript = "until test -s $0; do sleep 0.05; done; kill -$1 $(cat $0)";
-        Process signaller =
-                new ProcessBuilder("sh", "-c", killScript, pidFile.toString(), signal).start();
+        Process signaller = startSignaller(pidFile, signal);
         try {
             String script = "trap 'exit 0' $1; cat; echo $$ >$0; while :; do sleep 0.05; done";
             return catchFailure(
