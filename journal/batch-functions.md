@@ -73,7 +73,7 @@ The first case takes about 40 CPU-seconds, against a limit of 3.6 (one profile, 
 | Tracing and the dependency records | 3.1 |
 
 No part dominates. The engine's operators take rows, so only columnar stages, from the scan to the aggregate, would approach the limit.
-Small inputs pay for each job's new interpreter, 0.5 s, and 0.7 s more with tracing; Spark keeps its processes between jobs. The Python package's `to_*` calls retain nothing, and are not traced.
+Small inputs pay for each job's new interpreter, 0.5 s, and 0.7 s more with tracing; Spark keeps its processes between jobs. The Python package's `to_*` calls retain nothing, and were not traced in these runs. They are now, to [notice signals](bugs/signalled-command-exits-with-zero.md).
 
 ## Wrong answers that an independent tester (a model) found
 

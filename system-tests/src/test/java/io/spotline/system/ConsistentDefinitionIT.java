@@ -143,6 +143,20 @@ class ConsistentDefinitionIT {
                 .containsSubsequence("0", "0", "1", "1", "2", "2", "3", "3");
     }
 
+    /** Only the tracer notices a signal that truncates the output of a single command. */
+    @Test
+    void tracesTheCommandsOfAJobThatRetainsNothing() throws Exception {
+        runJob(
+                        ShellToolJob.class,
+                        "--arg=script=cat; grep -q 'TracerPid:.[1-9]' /proc/self/status",
+                        "--retain=0",
+                        "--workers=1")
+                .expectExitCode(0);
+
+        assertThat(TestFiles.concatenateParts(directory.resolve("output")))
+                .isEqualTo("0\n1\n2\n3\n");
+    }
+
     private static void recoverFromDecisionLog(LocalCluster processes) throws Exception {
         List<String> names =
                 IntStream.range(0, 3).mapToObj(LocalCluster::getCoordinatorName).toList();

@@ -67,7 +67,7 @@ final class CommandDirectory implements Closeable {
         packedEnvironment = sideFiles.findEnvironment().orElse(null);
         TaskEnvironment environment = context.task().getEnvironment();
         observer =
-                environment.isJobResumable() && command.isTraced()
+                command.isTraced()
                         ? new CommandObserver(
                                 environment.getDependencyDigester(),
                                 packedEnvironment == null

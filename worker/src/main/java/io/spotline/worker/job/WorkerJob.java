@@ -94,7 +94,7 @@ public final class WorkerJob {
         jarPathPrefix = services.fetchContext().directory().allocatePath("job", "-");
         dependencies =
                 new DependencyStore(services.getLoop(), services.store(), start.getDefinition());
-        if (start.getGraph().getHasCommands() && !start.getDefinition().getRetainsNothing()) {
+        if (start.getGraph().getHasCommands()) {
             dependencies.prepareDigester();
         }
         threads = new JobThreads(services.getLoop(), new JobIdentity(jarPathPrefix));
