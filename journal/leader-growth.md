@@ -116,3 +116,8 @@ progress, so no task is divided. Each pair ran simultaneously. No run had a reru
 | `EarlyElection` | Kept. It saved 1.2 s and 0.1 s, and about 1 s in [failover.md](failover.md). That is under 1% of a run of minutes, but most of the margin to the 5 s target. |
 | C2 limits | Kept. They save 5 s of compilation per worker JVM, which every replacement pays again, and the tasks were no slower beyond the noise. Without them `large` took 29 s instead of 21 s ([jit-warm-up.md](jit-warm-up.md)). Runs of minutes were not measured. |
 | `SPOTLINE_S3_SHARDS` | Kept. The fleet benchmark's input of 144 GB needs several store machines with 32 GB of disk. |
+
+## The young generation's limit
+
+A coordinator's young generation is limited to 64 MB per core since f455c58f. `load-test --policy adaptive --task-time 70ms --stages 12` on an idle 32-core VM, alternating, shows no cost with 1,000 workers:
+9,662, 10,860 and 10,592 completions per second at 1856df2f, and 10,538, 10,918 and 10,937 at 5d9e1cf4, on 2.8 to 3.1 cores. No leader was killed, and a machine with few cores was not measured.

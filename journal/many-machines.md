@@ -129,6 +129,17 @@ Commit 9c1b603f, 154 core-hours: 314 s without faults (1.25), and 436 s under `c
 The ratios of questions 7 and 8 are no better than those of questions 3 and 4, but each was one run, with another seed and other machines. The emulated fleet shows a quarter of the cost of copies,
 and the simulator was 9% too optimistic, so neither can decide. This needs both builds alternately on the same machines and seeds, three times each. 100 workers are the smallest fleet with a target.
 
+Commit 55e10fb9 against dd175781, measured and time-scaled, in the order of the rows and columns: about 120 core-hours. Without faults the new build took 284 s, 1.13 times the ideal time of 252 s. All seven outputs had one digest.
+
+| `crash`, seed | 55e10fb9 | ÷ ideal | Bill | Copied | dd175781 | Copied |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40111 | 373.5 s | **1.48** | **0.342** | 71 GB | 387.7 s | 86 GB |
+| 40112 | 377.8 s | **1.50** | **0.344** | 76 GB | 389.7 s | 94 GB |
+| 40113 | 374.8 s | **1.49** | **0.343** | 82 GB | 394.5 s | 92 GB |
+
+**It is faster in all three pairs, by 12 to 20 s, or 4%,** and copies 16% less. So there was no regression on 100 workers; 400 were not compared. The targets of 353 s and a third remain missed by 22 s and 3%.
+The new build always ran first, so a drift of the machines would favor it; its own three times show none. [Where the time goes](where-the-time-goes.md#the-release-on-100-workers-55e10fb9) has the second night.
+
 ## 10. Does the reference reach 48 workers sooner, now that idle workers download it early?
 
 The [change](side-files.md#downloading-during-the-source-stage) was measured with 64 MiB on equal links. 48 copies of 3 GB fit no single machine, so this repeats question 2.

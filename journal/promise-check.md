@@ -571,3 +571,19 @@ notices from a cloud's metadata service, environments, untraced commands, upgrad
 | MinIO's refusal of a damaged upload counted as the task's failure, which failed jobs and quarantined healthy workers. | At `f455c58f`, 2 of 77 jobs failed; with more flipped bits, 13 of 47 failed or were refused. | 52 of 52 completed without flipped bits. At `55e10fb9`, 37 of 37 completed despite 1,513. |
 | A [signal to a command alone](bugs/signalled-command-exits-with-zero.md), or 1.5 s before its worker, lost rows. A reviewer found this; the first three campaigns signalled no command without its worker, and missed it. | At `55e10fb9`, 15 of 31 completed jobs had wrong output. | At `90f4ea88`, 18 of 18 were right under the same kinds of fault. |
 | Revocations count toward the five lost planners that end a REST submission, as [documented](../docs/reference/submitting.md#planning). | On two cores, with a busy worker revoked every 3 s, 5 of 17 submissions got `planning_failed` (one run, at `f455c58f`). | None did in the campaigns. It is unchanged. |
+
+## 100 seeds for release 0.5.0
+
+The seeds were unused, from every range, and ran seven at a time at load averages of 20 to 160. The build had the code of e1f93e0b. It lacks two later fixes: the check of a Python batch for signals, and tracing in jobs that retain nothing.
+
+    bin/check-promises run --parallel 7 --seeds 4661-4666,4679,6661-6663,7661-7662,8661-8662,9661-9663,10661-10663,11661-11668,11679,12661-12667,13661-13666,14661-14667,15461-15463,15661-15666,16661-16666,17661-17664,18661-18664,19661-19664,20661-20664,23661-23680
+
+**99 passed, and 23675 failed `cleanup`.** The histories have 113,828 calls, and no wrong or lost output.
+
+- **Cause.** A leader was fenced by `recover` during a copy into a cache, which left a multipart upload. Two submissions around that time recorded their use of the cache, and never became jobs.
+  Such a use protects its entries for an hour, since it can belong to a submission in progress. The next collection listed the upload and kept it. That one of these uses names the entry is inferred; their content was not read.
+- **Not fixed.** The leader could instead track its own submissions in progress. That changes what protects a cache hit from deletion, where an error loses data, and would only free a few bytes sooner. It is a known issue, with `AbandonedSubmissionTest`. The checker is unchanged.
+
+Of the 153 reproducers of earlier bugs, 152 passed at 55e10fb9. `submission_lists_directories_serially` took 12.4 s against its limit of 10.5 s at a load of about 200, and 4.3 s at dd0a705c at a load of 17.
+At 55e10fb9, all TPC-H and TPC-DS queries gave DuckDB's rows, and equal bytes on one small slot, on 24 slots and under `crash`.
+The independent campaign also passed at dd0a705c, which has both later fixes: seed 105, 5,653 requests and 264 jobs.

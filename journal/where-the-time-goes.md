@@ -181,7 +181,8 @@ The last `crash` night is 176 s above its limit, and the target of 1.5 times the
 | Repeated and cold tasks | 12 | 232 s of task threads instead of 220 s |
 
 The rows are rounded shares of the table above, so they add up to 180 s. None is a single fault any more: about half is the price of packets on one-core machines with tunnels.
-The next run should alternate two builds on the same machines and seed, since differences between runs exceed the remaining single gains.
+Differences between runs exceed the remaining single gains, so [two builds must alternate](many-machines.md#9-has-the-protection-and-scheduling-work-since-dd175781-made-the-bad-night-faster-or-slower) on the same machines.
+[The bill](bill-under-crash.md) has what was tried against these causes.
 
 ## The 144 GB under `peak`, on 100 workers (35a798fa)
 
@@ -197,3 +198,33 @@ The night took 246 s, and the target is 220 s. Measured and time-scaled, one run
 Over the job, tasks had 22% of the machines' time, and sending and steal 45%. It copied 267 GB, of which 143 GB were first copies and 73 GB their repairs after single losses; they did not spare the rebuild.
 All tails together are 25 s, so **no change to tails alone reaches the target.** It needs fewer copied bytes, or protection that survives the burst.
 [Part sizes](part-sizes.md#tried-for-the-tails-under-crash-without-a-gain) lists what was tried for the weighted pipeline's tails.
+
+## The release on 100 workers (55e10fb9)
+
+The slowest of three `crash` nights took 378 s, and the target is 353 s. Measured and time-scaled.
+
+| Stage | Start | Half | 90% | Last | tasks | sending | JVM | other CPU | disk | steal | input | store | no task | absent | The last tenth |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 0 | 14.0 | 15.2 | 16.1 | 14 | 13 | 17 | 2 | 0 | 5 | 47 | 1 | 1 | 1 | queued 11; the last: queued |
+| 4 | 16 | 20.9 | 21.1 | 21.8 | 67 | 13 | 7 | 2 | 0 | 6 | 2 | 0 | 2 | 2 | fault 4, shared core 4, queued 3; the last: queued |
+| 5 | 38 | 17.5 | 17.6 | 18.3 | 73 | 11 | 3 | 2 | 0 | 6 | 1 | 0 | 3 | 1 | queued 5, shared core 4, more work 1; the last: shared core |
+| 7 | 56 | 16.6 | 16.8 | 17.0 | 76 | 11 | 2 | 2 | 0 | 5 | 0 | 0 | 2 | 1 | more work 8, slower machine 1, fault 1; the last: queued |
+| 8 | 73 | 35.3 | 35.5 | 36.1 | 75 | 10 | 3 | 2 | 0 | 5 | 1 | 0 | 2 | 2 | shared core 4, input 4, more work 2; the last: shared core |
+| 12 | 109 | 65.8 | 66.1 | 66.4 | 50 | 14 | 7 | 3 | 0 | 6 | 1 | 0 | 1 | 19 | fault 5, shared core 3, more work 2; the last: fault |
+| 13 | 176 | 34.2 | 34.4 | 34.9 | 75 | 11 | 4 | 2 | 0 | 5 | 1 | 0 | 1 | 1 | more work 7, input 2, shared core 2; the last: shared core |
+| 16 | 186 | 21.5 | 23.5 | 25.5 | 78 | 10 | 3 | 2 | 0 | 5 | 0 | 0 | 0 | 2 | more work 5, queued 3, shared core 2; the last: more work |
+| 82 | 211 | 5.5 | 10.0 | 10.7 | 57 | 21 | 6 | 2 | 0 | 9 | 2 | 0 | 3 | 1 | merge or upload 6, queued 5; the last: merge or upload |
+| 20 | 216 | 14.3 | 14.4 | 14.6 | 76 | 11 | 3 | 2 | 0 | 5 | 1 | 0 | 1 | 1 | more work 6, shared core 2, queued 2; the last: more work |
+| 59 | 216 | 156.8 | 157.4 | 157.6 | 66 | 9 | 4 | 2 | 0 | 5 | 1 | 0 | 4 | 8 | more work 7, shared core 3, fault 1; the last: more work |
+| 26 | 230 | 28.0 | 28.2 | 28.8 | 81 | 8 | 2 | 2 | 0 | 4 | 0 | 0 | 1 | 1 | merge or upload 6, queued 2, shared core 1; the last: queued |
+| 38 | 261 | 13.8 | 13.9 | 14.2 | 76 | 9 | 3 | 2 | 0 | 5 | 1 | 0 | 3 | 1 | more work 5, queued 3, shared core 2; the last: queued |
+| 39 | 276 | 13.7 | 14.5 | 15.4 | 74 | 8 | 2 | 2 | 0 | 5 | 1 | 0 | 6 | 2 | fault 11; the last: fault |
+| 46 | 293 | 29.2 | 29.6 | 29.7 | 47 | 10 | 3 | 4 | 0 | 5 | 0 | 0 | 2 | 28 | more work 5, input 5, shared core 1; the last: shared core |
+| 47 | 322 | 18.2 | 18.5 | 18.9 | 59 | 9 | 9 | 2 | 0 | 4 | 1 | 0 | 2 | 13 | shared core 5, more work 4, input 1; the last: shared core |
+| 55 | 342 | 13.7 | 14.0 | 14.2 | 75 | 8 | 4 | 2 | 0 | 4 | 1 | 0 | 4 | 1 | fault 9, more work 1, shared core 1; the last: shared core |
+| 58 | 357 | 17.9 | 19.8 | 20.0 | 59 | 9 | 7 | 2 | 0 | 4 | 2 | 11 | 6 | 1 | merge or upload 7, fault 4; the last: fault |
+| 86 | 363 | 8.7 | 9.9 | 10.0 | 76 | 9 | 5 | 2 | 0 | 4 | 1 | 2 | 1 | 1 | queued 3, shared core 3; the last: queued |
+| Job | 0 |  |  | 377.8 | 62 | 11 | 5 | 2 | 0 | 5 | 3 | 1 | 3 | 7 |  |
+
+The machines are without a task for 3% of the time, or 11 s, and most stages end within a second of their 90%. **So removing every tail would not reach the target.**
+Absent machines cost 26 s, which no engine can remove. Sending, steal and other CPU time take 68 s, and compilation 19 s; [less protection](bill-under-crash.md#what-stands-in-the-way) would save only about 5 s of those.

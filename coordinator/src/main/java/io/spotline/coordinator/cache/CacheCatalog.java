@@ -231,8 +231,11 @@ public final class CacheCatalog {
         return leader.getState()
                 .findJob(use.getJobId())
                 .map(job -> !job.isEnded())
-                .orElse(
-                        nowMicros - use.getTimeMicros()
-                                < TimeUnit.MICROSECONDS.convert(MAX_SUBMISSION_DURATION));
+                .orElse(canBeInSubmission(use, nowMicros));
+    }
+
+    static boolean canBeInSubmission(CacheUse use, long nowMicros) {
+        return nowMicros - use.getTimeMicros()
+                < TimeUnit.MICROSECONDS.convert(MAX_SUBMISSION_DURATION);
     }
 }
