@@ -149,3 +149,15 @@ Conditions are data, not functions: job code before the division's gate would ne
 ## The small query on an idle machine
 
 `measure_small_query.py --queries 12 --api` at f58542db, once: as a command, a median of 0.96 s, 2.65 s for the first and 1.29 s for the worst other; as a request 0.40, 0.41 and 0.46 s.
+
+## The interval join on an idle machine
+
+Measured at dd0a705c with `compare_sql.py --suite intervals --skip-command`, pinned to 24 of 32 cores. Three clusters each had a warm-up and three alternating rounds.
+Every round had the counts and sums of ids per feature that bedtools 2.30 gives, for 80,918,065 pairs. Single pairs and Spark's rows were not compared.
+
+| Reads | Spotline, s | Spark, s | Ratio of medians | Single rounds | With Spotline's planning |
+| --- | --- | --- | --- | --- | --- |
+| Sorted | 2.36 to 2.70 | 6.51 to 8.56 | **2.88** | 2.43 to 3.48 | 2.71 |
+| Unsorted | 3.74 to 4.50 | 10.05 to 14.56 | **2.52** | 2.31 to 3.26 | 2.36 |
+
+**Both miss the target of 3.** The earlier 3.5 for sorted reads was one round without pinning. These runs were not profiled, so nothing shows that the target is out of reach.
