@@ -6,7 +6,7 @@
   <version>1.0</version>
 
   <properties>
-    <spotline.version>0.5.0</spotline.version>
+    <spotline.version>0.6.0</spotline.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>

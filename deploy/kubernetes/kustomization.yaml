@@ -8,7 +8,7 @@ resources:
 images:
   - name: spotline
     newName: registry.example.com/spotline
-    newTag: 0.5.0
+    newTag: 0.6.0
 configMapGenerator:
   - name: spotline
     literals:

@@ -16,7 +16,7 @@ public final class Releases {
      * of all that a coordinator stores. Workers reach only the peers that their leader names, so
      * the peer protocol needs no check of its own.
      */
-    public static final int PROTOCOL_VERSION = 5;
+    public static final int PROTOCOL_VERSION = 6;
 
     public static final Release CURRENT =
             Release.newBuilder().setName(readName()).setProtocolVersion(PROTOCOL_VERSION).build();
