@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -44,14 +45,16 @@ class CommitVerificationTest extends SingleMemberFixture {
     }
 
     @Test
-    void rebuildsPartThatIsDamagedAtTheSameLength() throws Exception {
+    void rebuildsPartThatIsDamagedAtTheSameLengthAndTime() throws Exception {
         String jobId = group.submitJob("output");
         try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
             worker.completeTasks(1);
             Path attempt =
                     LocalFiles.listChildren(getAttemptsDirectory("output", jobId).resolve("rows"))
                             .getFirst();
-            Files.writeString(LocalFiles.listChildren(attempt).getFirst(), "x\n");
+            Path part = LocalFiles.listChildren(attempt).getFirst();
+            FileTime time = Files.getLastModifiedTime(part);
+            Files.setLastModifiedTime(Files.writeString(part, "x\n"), time);
             worker.completeTasks(1);
             waitUntil(
                     "the commit is verified",
@@ -66,29 +69,15 @@ class CommitVerificationTest extends SingleMemberFixture {
     }
 
     @Test
-    void readsNoVerifiedPartAlsoAfterALeaderChange() throws Exception {
-        AtomicInteger readCount = countPartReads();
-        String jobId = runJobUntilPublicationIsDenied();
-
-        group.stopMember(0);
-        group.store.lookupListener = _ -> {};
-        group.startAllMembers();
-
-        assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
-        assertThat(readCount).hasValue(0);
-    }
-
-    @Test
-    void readsOnlyThePartThatItsWorkerHasNotVerified() throws Exception {
+    void readsEachPartInADirectoryOnce() throws Exception {
         AtomicInteger readCount = countPartReads();
         String jobId = group.submitJob("output");
         try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
-            worker.completeTasks(1);
-            worker.completeTasks(1, part -> part.clearVersionDigest());
+            worker.completeTasks(2);
 
             assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
         }
-        assertThat(readCount).hasValue(1);
+        assertThat(readCount).hasValue(2);
     }
 
     private AtomicInteger countPartReads() {

@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.api.Command;
+import io.spotline.api.Emitter;
+import io.spotline.api.FileSplit;
+import io.spotline.api.InputFormat;
 import io.spotline.api.Job;
+import io.spotline.api.PinnedObject;
 import io.spotline.execution.local.LocalRunner;
+import io.spotline.genomics.SamFormat;
+import io.spotline.genomics.SamHeader;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.manifest.FileLists;
 import io.spotline.storage.manifest.OutputCommit;
@@ -16,6 +22,7 @@ import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.output.OutputPublisher;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -101,6 +108,53 @@ class DamagedOutputTest {
                         pipeline.range(1)
                                 .pipe(command, String::valueOf)
                                 .writeText("lines", line -> line));
+    }
+
+    @Test
+    void refusesADamagedPinnedFileOutsideTheRangeThatIsRead() throws Exception {
+        Path part = commitPart(".txt", "11\n");
+        Path input = Files.writeString(directory.resolve("input.txt"), "a\n");
+
+        assertDamageFailsJob(
+                part,
+                pipeline ->
+                        pipeline.read(
+                                        input.toString(),
+                                        new PinnedByteFormat(
+                                                pipeline.pinFiles(part.toString()).getFirst()))
+                                .writeText("lines", line -> line));
+    }
+
+    /** Emits the first byte of {@code file}. */
+    record PinnedByteFormat(PinnedObject file) implements InputFormat<String> {
+        @Override
+        public Class<String> getRecordType() {
+            return String.class;
+        }
+
+        @Override
+        public boolean isSplittable() {
+            return false;
+        }
+
+        @Override
+        public void readRecords(FileSplit split, Emitter<String> output) throws IOException {
+            try (InputStream range = split.openPinnedRange(file, 0, 1)) {
+                output.emit(new String(range.readAllBytes(), UTF_8));
+            }
+        }
+    }
+
+    @Test
+    void refusesToLoadADamagedHeader() throws Exception {
+        Path part = commitPart(".sam", "@SQ\tSN:chr1\tLN:1000\n");
+
+        assertDamageFailsJob(
+                part,
+                pipeline -> {
+                    var _ = SamHeader.loadHeader(pipeline, part.toString(), new SamFormat());
+                    pipeline.range(1).writeText("numbers", String::valueOf);
+                });
     }
 
     /** Runs {@code job} before and after a change of the last character in {@code file}. */

@@ -183,7 +183,7 @@ public final class CacheWriter {
                 throw new ObjectChangedException(
                         StorageUris.joinUri(attemptsUri, part.object()), null);
             }
-            stage.getCompletionBuilder().addVersionDigests(copy.getVersionDigest());
+
             byteCount += copy.getByteCount();
         }
         return byteCount;

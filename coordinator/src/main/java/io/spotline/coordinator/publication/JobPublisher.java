@@ -215,7 +215,7 @@ public final class JobPublisher {
                                         .build()));
     }
 
-    /** A later leader then reads no file that this one has verified or copied. */
+    /** On S3, a later leader then reads no file that this one has verified. */
     private static void recordVersionDigests(
             CommitDecided.Builder decision, PartVerifier verifier) {
         for (CommittedOutput.Builder output : decision.getOutputsBuilderList()) {

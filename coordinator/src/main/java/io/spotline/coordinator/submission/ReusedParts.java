@@ -13,7 +13,6 @@ import io.spotline.protocol.message.StoredFiles;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.object.ObjectStore;
-import io.spotline.storage.object.VersionDigests;
 import io.spotline.storage.output.PartVerifier.PartId;
 import io.spotline.storage.output.UnpublishedParts;
 import java.util.HashMap;
@@ -80,10 +79,7 @@ public final class ReusedParts {
                                         new OutputCommit.Part(
                                                 completion.getObjectIds(index),
                                                 completion.getStoredBytes(index),
-                                                completion.getDigests(index),
-                                                index < completion.getVersionDigestsCount()
-                                                        ? completion.getVersionDigests(index)
-                                                        : VersionDigests.NONE))
+                                                completion.getDigests(index)))
                         .toList();
         return new OutputCommit(
                 outputUri,

@@ -228,22 +228,21 @@ public final class FileAssembler extends Operator<FileItem> {
     private void completeFile(OpenFile target, int crc32c, ObjectStore store) throws IOException {
         try (ObjectWriter writer = target.writer) {
             writer.appendBytes(target.trailer);
-            completeObject(writer, target.path, crc32c, store);
+            completeObject(writer, target.path, crc32c);
         }
         for (Map.Entry<String, byte[]> index : target.indexesByPath.entrySet()) {
             byte[] content = index.getValue();
             try (ObjectWriter writer = store.openWriter(getUri(index.getKey()), content.length)) {
                 writer.appendBytes(content);
-                completeObject(writer, index.getKey(), Crc32c.computeCrc(content), store);
+                completeObject(writer, index.getKey(), Crc32c.computeCrc(content));
             }
         }
     }
 
-    private void completeObject(ObjectWriter writer, String path, int crc32c, ObjectStore store)
-            throws IOException {
+    private void completeObject(ObjectWriter writer, String path, int crc32c) throws IOException {
         String digest = HexFormat.of().toHexDigits(crc32c);
         versionDigest.addAndGet(
-                VersionDigests.verifyUpload(store, getUri(path), writer.completeObject(), digest));
+                VersionDigests.verifyUpload(getUri(path), writer.completeObject(), digest));
     }
 
     private String getUri(String path) {

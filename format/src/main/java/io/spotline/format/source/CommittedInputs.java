@@ -57,12 +57,19 @@ public final class CommittedInputs {
         List<ObjectInfo> objects =
                 Globs.expandGlob(store, glob, localInputs, plainDirectories, outputUris::add);
         ArchivedInputs.checkObjects(store, objects);
-        return new CommittedInputs(
-                        store, uri -> !StorageUris.isS3Uri(uri) || outputUris.contains(uri))
-                .convertObjects(objects);
+        return createForOutputs(store, outputUris).convertObjects(objects);
     }
 
-    private List<InputSplit> convertObjects(List<ObjectInfo> objects) throws IOException {
+    /**
+     * Returns an instance that reads each manifest once. On S3, it looks only at {@code
+     * outputUris}.
+     */
+    static CommittedInputs createForOutputs(ObjectStore store, Set<String> outputUris) {
+        return new CommittedInputs(
+                store, uri -> !StorageUris.isS3Uri(uri) || outputUris.contains(uri));
+    }
+
+    List<InputSplit> convertObjects(List<ObjectInfo> objects) throws IOException {
         List<InputSplit> splits = new ArrayList<>();
         for (ObjectInfo object : objects) {
             InputSplit.Builder split = InputSplits.convertToSplit(object).toBuilder();
@@ -71,7 +78,6 @@ public final class CommittedInputs {
                             file -> {
                                 split.setIsCommitted(true)
                                         .setDigest(file.entry().getDigest())
-                                        .setIsVerified(file.entry().isVerifiedVersion(object))
                                         .setIsText(file.entry().isText())
                                         .setMayBeText(file.entry().mayBeText());
                                 file.tsvValues()
@@ -124,16 +130,16 @@ public final class CommittedInputs {
      * manifest.
      */
     private Map<String, ListedFile> listFiles(String outputUri) throws IOException {
+        if (!canBeOutput.test(outputUri)) {
+            return Map.of();
+        }
         Map<String, ListedFile> filesByPath = filesByOutputUri.get(outputUri);
         if (filesByPath != null) {
             return filesByPath;
         }
         filesByPath = new HashMap<>();
         try {
-            OutputManifest manifest =
-                    canBeOutput.test(outputUri)
-                            ? OutputManifest.findManifest(store, outputUri).orElse(null)
-                            : null;
+            OutputManifest manifest = OutputManifest.findManifest(store, outputUri).orElse(null);
             if (manifest != null) {
                 for (OutputManifest.Entry file : manifest.files()) {
                     ListedFile listed = new ListedFile(file, manifest.findTsvValues(file));

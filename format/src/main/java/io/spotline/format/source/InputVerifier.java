@@ -27,7 +27,6 @@ public final class InputVerifier {
             Runnable progressListener)
             throws IOException {
         if (!split.getDigest().isEmpty()
-                && !split.getIsVerified()
                 && split.getStartOffset() == 0
                 && Positions.getLeasedRange(task).getFirst() == 0) {
             try (InputStream content =

@@ -152,7 +152,10 @@ record ObjectSplit(
     @Override
     public InputStream openPinnedRange(PinnedObject file, long offset, long byteCount)
             throws IOException {
-        return PinnedObjects.openRange(opener, file, offset, byteCount);
+        // The task of a source file's first split verifies that file.
+        return file.storedUri().equals(split.getUri())
+                ? PinnedObjects.openUnverifiedRange(opener, file, offset, byteCount)
+                : PinnedObjects.openRange(opener, file, offset, byteCount);
     }
 
     /** Returns the split between two stored offsets of the same object. */

@@ -9,8 +9,7 @@ import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.HeaderFormat;
 import io.spotline.api.InputFormat;
-import io.spotline.storage.object.IndexFiles;
-import io.spotline.storage.object.ObjectInfo;
+import io.spotline.protocol.message.InputSplit;
 import io.spotline.storage.object.ObjectStore;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -29,22 +28,25 @@ public final class PinnedHeaders {
     // The lines of one header are found again in the previous one, if that is within 16 MiB.
     private static final int WINDOW_LOG = 24;
 
+    private static final ByteString CRAM_3_SIGNATURE = ByteString.copyFromUtf8("CRAM\3");
+
     private PinnedHeaders() {}
 
     /** Reads the headers of those {@code objects} that a source would parse. */
     public static ByteString encodeHeaders(
-            ObjectStore store, List<ObjectInfo> objects, HeaderFormat<?> format)
+            ObjectStore store, List<InputSplit> objects, HeaderFormat<?> format)
             throws IOException {
         ByteString.Output content = ByteString.newOutput();
         try (var output =
                 new DataOutputStream(
                         new BufferedOutputStream(
                                 new ZstdOutputStreamNoFinalizer(content).setLong(WINDOW_LOG)))) {
-            for (ObjectInfo object : IndexFiles.removeIndexFiles(objects)) {
-                if (object.length() > 0) {
+            for (InputSplit object : SplitPlanner.markIndexFiles(objects)) {
+                if (object.getObjectLength() > 0 && !object.getIndexFile()) {
+                    verifyObject(store, object);
                     List<String> lines = readHeader(store, object, format);
                     output.writeInt(lines.size());
-                    writeText(output, object.logicalUri());
+                    writeText(output, InputSplits.getLogicalUri(object));
                     for (String line : lines) {
                         writeText(output, line);
                     }
@@ -75,13 +77,30 @@ public final class PinnedHeaders {
         return Collections.unmodifiableMap(linesByUri);
     }
 
+    /** Compares a file of a committed output with its digest, unless its header has a checksum. */
+    private static void verifyObject(ObjectStore store, InputSplit object) throws IOException {
+        if (object.getDigest().isEmpty()) {
+            return;
+        }
+        try (var content =
+                new BufferedInputStream(store.openObject(InputSplits.convertToObject(object), 0))) {
+            content.mark(Compression.SIGNATURE_BYTES);
+            byte[] prefix = content.readNBytes(Compression.SIGNATURE_BYTES);
+            content.reset();
+            if (Compression.identifyCompression(prefix) != Compression.BGZF
+                    && !ByteString.copyFrom(prefix).startsWith(CRAM_3_SIGNATURE)) {
+                InputVerifier.verifyContent(object, content, () -> {});
+            }
+        }
+    }
+
     private static List<String> readHeader(
-            ObjectStore store, ObjectInfo object, HeaderFormat<?> format) throws IOException {
+            ObjectStore store, InputSplit object, HeaderFormat<?> format) throws IOException {
         List<String> lines = new ArrayList<>();
         SourceReader.readObject(
-                object.logicalUri(),
-                object.length(),
-                (_, offset) -> store.openObject(object, offset),
+                InputSplits.getLogicalUri(object),
+                object.getObjectLength(),
+                (_, offset) -> store.openObject(InputSplits.convertToObject(object), offset),
                 new InputFormat<String>() {
                     @Override
                     public Class<String> getRecordType() {

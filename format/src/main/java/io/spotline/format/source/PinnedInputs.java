@@ -23,9 +23,11 @@ import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,8 @@ public final class PinnedInputs {
     private final Map<Key, PinnedInput> inputsByKey = new LinkedHashMap<>();
     private final Map<String, List<?>> loadedRecordsByGlob =
             Collections.synchronizedMap(new LinkedHashMap<>());
+    private final Set<String> outputUris = new HashSet<>();
+    private @Nullable CommittedInputs committedInputs;
     private long byteCount;
 
     private final PlainDirectories plainDirectories = new PlainDirectories();
@@ -141,7 +145,9 @@ public final class PinnedInputs {
     public Map<String, List<String>> loadHeaders(String glob, HeaderFormat<?> format) {
         Loader loader =
                 (source, objects) -> {
-                    ByteString content = PinnedHeaders.encodeHeaders(source, objects, format);
+                    ByteString content =
+                            PinnedHeaders.encodeHeaders(
+                                    source, convertToSplits(source, objects), format);
                     reserveBytes(glob, content.size(), "load the headers of fewer files");
                     return List.of(
                             PinnedFile.newBuilder().setUri(glob).setContent(content).build());
@@ -160,7 +166,8 @@ public final class PinnedInputs {
         Loader loader =
                 (source, objects) -> {
                     ArchivedInputs.checkObjects(source, objects);
-                    ByteString content = PinnedObjects.encodeObjects(objects);
+                    ByteString content =
+                            PinnedObjects.encodeObjects(convertToSplits(source, objects));
                     reserveBytes(glob, content.size(), "pin fewer files");
                     return List.of(
                             PinnedFile.newBuilder().setUri(glob).setContent(content).build());
@@ -216,6 +223,14 @@ public final class PinnedInputs {
                 });
     }
 
+    private synchronized List<InputSplit> convertToSplits(
+            ObjectStore source, List<ObjectInfo> objects) throws IOException {
+        if (committedInputs == null) {
+            committedInputs = CommittedInputs.createForOutputs(source, outputUris);
+        }
+        return committedInputs.convertObjects(objects);
+    }
+
     private synchronized List<PinnedFile> getFiles(Key key, Loader loader) {
 
         return inputsByKey.computeIfAbsent(key, _ -> pinInput(key, loader)).getFilesList();
@@ -245,7 +260,7 @@ public final class PinnedInputs {
                             StorageUris.resolveGlob(glob, Path.of("")),
                             localInputs,
                             plainDirectories,
-                            _ -> {});
+                            outputUris::add);
             if (objects.isEmpty() && !key.headerFormat().equals(VERSIONS_FORMAT)) {
                 throw new IllegalArgumentException("No file matches glob=" + glob);
             }

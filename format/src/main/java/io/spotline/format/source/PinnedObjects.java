@@ -9,11 +9,21 @@ import io.spotline.protocol.message.SourceTask;
 import io.spotline.storage.object.ObjectInfo;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Stores the versions of the files that a job has pinned, and reads those files in tasks. */
 public final class PinnedObjects {
+    /** In the version of a file of a committed output, the digest follows the ETag and this. */
+    private static final String DIGEST_SEPARATOR = "\n";
+
+    /** Compared by identity, so that each job verifies its files anew. */
+    private static final Queue<WeakReference<PinnedObject>> VERIFIED_FILES =
+            new ConcurrentLinkedQueue<>();
+
     private PinnedObjects() {}
 
     public static PinnedObject.Reader createReader(SourceEnvironment environment) {
@@ -21,9 +31,8 @@ public final class PinnedObjects {
         return (file, offset, byteCount) -> openRange(opener, file, offset, byteCount);
     }
 
-    static ByteString encodeObjects(List<ObjectInfo> objects) {
-        SourceTask.Builder list = SourceTask.newBuilder();
-        objects.forEach(object -> list.addSplits(InputSplits.convertToSplit(object)));
+    static ByteString encodeObjects(List<InputSplit> objects) {
+        SourceTask.Builder list = SourceTask.newBuilder().addAllSplits(objects);
         return ByteString.copyFrom(Zstd.compress(list.build().toByteArray()));
     }
 
@@ -38,22 +47,52 @@ public final class PinnedObjects {
                                             InputSplits.getLogicalUri(object),
                                             object.getObjectLength(),
                                             object.getUri(),
-                                            object.getEtag()))
+                                            object.getDigest().isEmpty()
+                                                    ? object.getEtag()
+                                                    : object.getEtag()
+                                                            + DIGEST_SEPARATOR
+                                                            + object.getDigest()))
                     .toList();
         } catch (InvalidProtocolBufferException exception) {
             throw new IllegalStateException("The list of pinned files is corrupt", exception);
         }
     }
 
+    private static InputSplit convertToSplit(PinnedObject file) {
+        String[] version = file.version().split(DIGEST_SEPARATOR, 2);
+        return InputSplits.convertToSplit(
+                        new ObjectInfo(file.storedUri(), file.length(), version[0], file.uri()))
+                .toBuilder()
+                .setDigest(version.length > 1 ? version[1] : "")
+                .setEndOffset(file.length())
+                .build();
+    }
+
+    /** First compares a file of a committed output with its digest, once per job and process. */
     static InputStream openRange(
+            TrackingOpener opener, PinnedObject file, long offset, long byteCount)
+            throws IOException {
+        InputSplit object = convertToSplit(file);
+        if (!object.getDigest().isEmpty()) {
+            synchronized (file) {
+                if (VERIFIED_FILES.stream().noneMatch(reference -> reference.refersTo(file))) {
+                    try (InputStream content = new StoredInput(object, opener, 0)) {
+                        InputVerifier.verifyContent(object, content, () -> {});
+                    }
+                    VERIFIED_FILES.removeIf(reference -> reference.refersTo(null));
+                    VERIFIED_FILES.add(new WeakReference<>(file));
+                }
+            }
+        }
+        return openUnverifiedRange(opener, file, offset, byteCount);
+    }
+
+    static InputStream openUnverifiedRange(
             TrackingOpener opener, PinnedObject file, long offset, long byteCount)
             throws IOException {
         Objects.checkFromIndexSize(offset, byteCount, file.length());
         InputSplit range =
-                InputSplit.newBuilder()
-                        .setUri(file.storedUri())
-                        .setObjectLength(file.length())
-                        .setEtag(file.version())
+                convertToSplit(file).toBuilder()
                         .setStartOffset(offset)
                         .setEndOffset(offset + byteCount)
                         .build();

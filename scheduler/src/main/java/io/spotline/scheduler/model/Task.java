@@ -100,9 +100,7 @@ public final class Task {
         SourceTask source = stage.plan.getSource().getTasks(index);
         double extraBytes = 0;
         for (InputSplit split : source.getSplitsList()) {
-            if (split.getStartOffset() == 0
-                    && !split.getDigest().isEmpty()
-                    && !split.getIsVerified()) {
+            if (split.getStartOffset() == 0 && !split.getDigest().isEmpty()) {
                 extraBytes += (double) (split.getObjectLength() - split.getEndOffset());
             }
         }

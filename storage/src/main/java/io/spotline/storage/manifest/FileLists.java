@@ -5,11 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.storage.manifest.OutputManifest.Entry;
 import io.spotline.storage.object.ObjectChangedException;
-import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import io.spotline.storage.object.StorageUris;
-import io.spotline.storage.object.VersionDigests;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -100,19 +98,6 @@ public final class FileLists {
      */
     public static OutputManifest expandLists(
             ObjectStore store, OutputManifest manifest, String baseUri) throws IOException {
-        return expandLists(store, manifest, baseUri, Map.of());
-    }
-
-    /**
-     * Also gives the files of a list their own version digests, if {@code objectsByUri} has the
-     * versions that were verified.
-     */
-    public static OutputManifest expandLists(
-            ObjectStore store,
-            OutputManifest manifest,
-            String baseUri,
-            Map<String, ObjectInfo> objectsByUri)
-            throws IOException {
         List<Entry> lists = manifest.files().stream().filter(FileLists::isFileList).toList();
         if (lists.isEmpty()) {
             return manifest;
@@ -121,16 +106,8 @@ public final class FileLists {
         ParallelTransfers.transferAll(
                 lists.stream().filter(list -> list.length() > 0).toList(),
                 list -> {
-                    List<Entry> files = listPartFiles(store, list, baseUri);
-                    boolean isVerified =
-                            list.hasVersionDigest(sumVersionDigests(files, baseUri, objectsByUri));
-                    for (Entry file : files.subList(1, files.size())) {
-                        long digest =
-                                isVerified
-                                        ? sumVersionDigests(List.of(file), baseUri, objectsByUri)
-                                        : VersionDigests.NONE;
-                        filesByPath.put(file.path(), file.withVersionDigest(digest));
-                    }
+                    readList(store, list, baseUri)
+                            .forEach(file -> filesByPath.put(file.path(), file));
                     if (filesByPath.size() > MAX_FILE_COUNT) {
                         throw new OutputLimitException(baseUri, LIMIT_MESSAGE);
                     }
@@ -154,22 +131,6 @@ public final class FileLists {
             files.addAll(readList(store, part, baseUri));
         }
         return files;
-    }
-
-    /**
-     * Returns {@link VersionDigests#NONE} unless {@code objectsByUri} has each of {@code files}.
-     */
-    public static long sumVersionDigests(
-            List<Entry> files, String baseUri, Map<String, ObjectInfo> objectsByUri) {
-        long digest = 0;
-        for (Entry file : files) {
-            ObjectInfo object = objectsByUri.get(StorageUris.joinUri(baseUri, file.object()));
-            if (object == null || object.length() != file.length()) {
-                return VersionDigests.NONE;
-            }
-            digest += VersionDigests.computeDigest(object, file.getDigest());
-        }
-        return digest;
     }
 
     public static List<Entry> readList(ObjectStore store, Entry list, String baseUri)

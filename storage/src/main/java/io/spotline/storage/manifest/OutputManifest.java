@@ -15,7 +15,6 @@ import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
-import io.spotline.storage.object.VersionDigests;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -62,7 +61,6 @@ public record OutputManifest(
      * @param crc32c replaces {@code xxh3} in a file that was concatenated in the store; 8 digits
      * @param text whether a named file consists of the lines of {@code writeText} or {@code
      *     writeTsv}; null for a part, and up to release 0.3.0
-     * @param versionDigest see {@link VersionDigests}; only in the S3 output of the file's job
      */
     public record Entry(
             String path,
@@ -70,42 +68,11 @@ public record OutputManifest(
             long length,
             @Nullable String xxh3,
             @Nullable String crc32c,
-            @Nullable Boolean text,
-            @Nullable String versionDigest) {
+            @Nullable Boolean text) {
         public Entry {
             checkPath(path);
             checkPath(object);
             Objects.requireNonNull(crc32c == null ? xxh3 : crc32c, "xxh3");
-        }
-
-        public Entry(
-                String path,
-                String object,
-                long length,
-                @Nullable String xxh3,
-                @Nullable String crc32c,
-                @Nullable Boolean text) {
-            this(path, object, length, xxh3, crc32c, text, null);
-        }
-
-        /** Returns whether {@code version} is the one that was verified at its upload. */
-        public boolean isVerifiedVersion(ObjectInfo version) {
-            return hasVersionDigest(VersionDigests.computeDigest(version, getDigest()));
-        }
-
-        public boolean hasVersionDigest(long digest) {
-            return HexFormat.of().toHexDigits(digest).equals(versionDigest);
-        }
-
-        public Entry withVersionDigest(long digest) {
-            return new Entry(
-                    path,
-                    object,
-                    length,
-                    xxh3,
-                    crc32c,
-                    text,
-                    digest == VersionDigests.NONE ? null : HexFormat.of().toHexDigits(digest));
         }
 
         /** Returns {@code xxh3} or {@code crc32c}; see {@link ContentDigests}. */
@@ -182,13 +149,12 @@ public record OutputManifest(
                                 part.objectId());
                 files.add(
                         new Entry(
-                                        path,
-                                        attemptUri.substring(baseLength),
-                                        part.length(),
-                                        hex.toHexDigits(part.digest()),
-                                        null,
-                                        null)
-                                .withVersionDigest(part.versionDigest()));
+                                path,
+                                attemptUri.substring(baseLength),
+                                part.length(),
+                                hex.toHexDigits(part.digest()),
+                                null,
+                                null));
                 commitHash.putString(path).putLong(part.objectId()).putLong(part.digest());
             }
         }

@@ -5,9 +5,9 @@ import java.io.IOException;
 import java.util.Optional;
 
 /**
- * A version digest records that one version of an object is known to have a content digest. Whoever
- * computes the same value from a listing need not read the object. That of several objects is the
- * sum of theirs.
+ * A version digest records that S3 has confirmed the checksum of one version of a job's own part,
+ * which the job's commit then need not read. No other reader may rely on it, because damage can
+ * leave an ETag unchanged. That of several objects is the sum of theirs.
  */
 public final class VersionDigests {
     /** For an object that nobody has verified. */
@@ -25,32 +25,19 @@ public final class VersionDigests {
     }
 
     /**
-     * Returns the version digest of the object just written to {@code uri}, which is read back
-     * unless the store has validated its {@code upload}. Returns {@link #NONE} if it cannot be
-     * read, and throws if it does not have {@code expectedDigest}.
+     * Returns the version digest of the object just written to {@code uri}, or {@link #NONE} unless
+     * the store has validated its {@code upload}. Throws if that does not have {@code
+     * expectedDigest}.
      */
     public static long verifyUpload(
-            ObjectStore store, String uri, Optional<ValidatedUpload> upload, String expectedDigest)
+            String uri, Optional<ValidatedUpload> upload, String expectedDigest)
             throws IOException {
-        ObjectInfo version;
-        boolean isIntact;
-        if (upload.isPresent()) {
-            version = upload.get().version();
-            isIntact = upload.get().digest().equals(expectedDigest);
-        } else {
-            try {
-                version = store.headObject(uri);
-                isIntact = ContentDigests.hasDigest(store, version, expectedDigest);
-            } catch (ObjectNotFoundException
-                    | ObjectChangedException
-                    | StoreAccessDeniedException _) {
-                // The commit reads such an object, and has it rebuilt if it is damaged.
-                return NONE;
-            }
+        if (upload.isEmpty()) {
+            return NONE;
         }
-        if (!isIntact) {
+        if (!upload.get().digest().equals(expectedDigest)) {
             throw new IOException(uri + " differs from the bytes that the task wrote");
         }
-        return computeDigest(version, expectedDigest);
+        return computeDigest(upload.get().version(), expectedDigest);
     }
 }

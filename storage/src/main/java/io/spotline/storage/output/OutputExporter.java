@@ -286,8 +286,8 @@ public final class OutputExporter {
                                 : new CopyResult(false);
                 ObjectInfo copy = store.findObject(uri).orElse(null);
                 if ((copy != null
-                                && copy.equals(result.serverCopy())
-                                && file.isVerifiedVersion(source))
+                                && result.findVerifiedVersion(file.getDigest())
+                                        .equals(Optional.of(copy)))
                         || isIntactCopy(copy, file)) {
                     break;
                 }

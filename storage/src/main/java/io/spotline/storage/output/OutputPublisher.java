@@ -374,16 +374,7 @@ public final class OutputPublisher {
                 if (isPublished(commit)) {
                     return;
                 }
-                manifest =
-                        FileLists.expandLists(
-                                store,
-                                parts,
-                                outputUri,
-                                parts.files().stream().anyMatch(FileLists::isFileList)
-                                        ? listObjects(
-                                                OutputLayout.getAttemptsUri(
-                                                        outputUri, commit.jobId()))
-                                        : Map.of());
+                manifest = FileLists.expandLists(store, parts, outputUri);
                 if (putManifest(commit, manifest, guard) || isPublished(commit)) {
                     break;
                 }

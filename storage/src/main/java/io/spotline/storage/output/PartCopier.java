@@ -9,8 +9,8 @@ import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import io.spotline.storage.object.StorageUris;
-import io.spotline.storage.object.VersionDigests;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -18,19 +18,14 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
-/**
- * Copies parts, with the files that they list, to another attempts directory. A part whose source
- * is the verified version, and which the store itself has copied, need not be read.
- */
+/** Copies parts, with the files that they list, to another attempts directory. */
 public final class PartCopier {
     /** What is known about the copy of one part. Thread-safe. */
     public static final class PartCopy {
         private final Entry part;
         private final String sourceUri;
-        private long sourceDigest;
-        private long copyDigest;
+        private final List<ObjectInfo> verifiedVersions = new ArrayList<>();
         private long byteCount;
-        private boolean isServerCopy = true;
         private boolean isComplete = true;
 
         private PartCopy(Entry part, String sourceUri) {
@@ -47,18 +42,13 @@ public final class PartCopier {
             return byteCount;
         }
 
-        /** Returns that of the new objects, or {@link VersionDigests#NONE}. */
-        public synchronized long getVersionDigest() {
-            return isComplete && isServerCopy && part.hasVersionDigest(sourceDigest)
-                    ? copyDigest
-                    : VersionDigests.NONE;
+        /** Returns the new objects whose checksums, as the store has computed them, are right. */
+        public synchronized List<ObjectInfo> listVerifiedVersions() {
+            return List.copyOf(verifiedVersions);
         }
 
-        private synchronized void addFile(Entry file, ObjectInfo source, CopyResult result) {
-            ObjectInfo copy = result.serverCopy();
-            isServerCopy &= copy != null;
-            sourceDigest += VersionDigests.computeDigest(source, file.getDigest());
-            copyDigest += copy == null ? 0 : VersionDigests.computeDigest(copy, file.getDigest());
+        private synchronized void addFile(Entry file, CopyResult result) {
+            result.findVerifiedVersion(file.getDigest()).ifPresent(verifiedVersions::add);
             byteCount += file.length();
         }
 
@@ -112,7 +102,6 @@ public final class PartCopier {
             copy.owner()
                     .addFile(
                             copy.file(),
-                            source,
                             existingUris.contains(uri)
                                     ? new CopyResult(false)
                                     : store.copyObject(source, uri));

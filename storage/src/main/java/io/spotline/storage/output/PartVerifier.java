@@ -11,6 +11,7 @@ import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.VersionDigests;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,8 +24,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Finds the parts of a commit that must be written again, by reading each file that is not the
- * version which its worker verified. A reused part is first copied to the job's attempts.
+ * Finds the parts of a commit that must be written again. A reused part is first copied to the
+ * job's attempts. Each file is read, unless S3 has confirmed its checksum at this job's upload or
+ * copy.
  */
 public final class PartVerifier {
     /** One partition of the sink {@code outputName}. */
@@ -35,6 +37,7 @@ public final class PartVerifier {
     private final Set<ObjectInfo> verifiedObjects;
     private final String attemptsUri;
     private final Map<PartId, Entry> entriesByPart = new LinkedHashMap<>();
+    private final Map<PartId, Long> versionDigestsByPart = new HashMap<>();
     private final Map<PartId, List<Entry>> filesByPart = new ConcurrentHashMap<>();
     private final Map<String, ObjectInfo> objectsByUri = new ConcurrentHashMap<>();
 
@@ -58,7 +61,14 @@ public final class PartVerifier {
                 OutputManifest.createManifest(commit, attemptsUri).files().iterator();
         for (OutputCommit.Output output : commit.outputs()) {
             for (int index = 0; index < output.parts().size(); index++) {
-                entriesByPart.put(new PartId(output.name(), index), entries.next());
+                PartId part = new PartId(output.name(), index);
+                entriesByPart.put(part, entries.next());
+                long versionDigest = output.parts().get(index).versionDigest();
+                if (versionDigest != VersionDigests.NONE
+                        && StorageUris.isS3Uri(attemptsUri)
+                        && !sourceUrisByPart.containsKey(part)) {
+                    versionDigestsByPart.put(part, versionDigest);
+                }
             }
         }
     }
@@ -82,7 +92,7 @@ public final class PartVerifier {
         List<Map.Entry<PartId, Entry>> unverifiedFiles = new ArrayList<>();
         filesByPart.forEach(
                 (part, files) -> {
-                    if (!files.getFirst().hasVersionDigest(getVersionDigest(part))) {
+                    if (!Objects.equals(versionDigestsByPart.get(part), getVersionDigest(part))) {
                         files.forEach(file -> unverifiedFiles.add(Map.entry(part, file)));
                     } else {
                         files.forEach(
@@ -104,8 +114,15 @@ public final class PartVerifier {
 
     /** Returns that of the versions which {@link #findDamagedParts} has found intact. */
     public long getVersionDigest(PartId part) {
-        return FileLists.sumVersionDigests(
-                Objects.requireNonNull(filesByPart.get(part)), attemptsUri, objectsByUri);
+        long digest = 0;
+        for (Entry file : Objects.requireNonNull(filesByPart.get(part))) {
+            ObjectInfo object = objectsByUri.get(getUri(file));
+            if (object == null || object.length() != file.length()) {
+                return VersionDigests.NONE;
+            }
+            digest += VersionDigests.computeDigest(object, file.getDigest());
+        }
+        return digest;
     }
 
     private void listAttempts() throws IOException {
@@ -122,13 +139,9 @@ public final class PartVerifier {
         if (sourceUrisByEntry.isEmpty()) {
             return;
         }
-        Map<Entry, PartCopier.PartCopy> copiesByEntry =
-                PartCopier.copyParts(store, sourceUrisByEntry, attemptsUri, objectsByUri.keySet());
-        entriesByPart.replaceAll(
-                (_, entry) -> {
-                    PartCopier.PartCopy copy = copiesByEntry.get(entry);
-                    return copy == null ? entry : entry.withVersionDigest(copy.getVersionDigest());
-                });
+        PartCopier.copyParts(store, sourceUrisByEntry, attemptsUri, objectsByUri.keySet())
+                .values()
+                .forEach(copy -> verifiedObjects.addAll(copy.listVerifiedVersions()));
         listAttempts();
     }
 

@@ -8,9 +8,9 @@
  *       lacks.
  *   <li>If a manifest exists, compare job ids. Another id, or any other data in the output, fails
  *       the job.
- *   <li>Copy the parts of reused outputs to the job's attempts. Compare each part, and each file
- *       that a part lists, with the length and ETag that its worker verified, and read the others.
- *       Workers rebuild what is absent or damaged.
+ *   <li>Copy the parts of reused outputs to the job's attempts. Read each part, and each file that
+ *       a part lists, unless it is an S3 version whose checksum the store has confirmed at this
+ *       job's upload or copy. Workers rebuild what is absent or damaged.
  *   <li>For a directory, fill the staging directory that the commit record names.
  * </ol>
  *

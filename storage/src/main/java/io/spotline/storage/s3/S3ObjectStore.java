@@ -10,6 +10,7 @@ import io.spotline.storage.object.ObjectWriter;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreAccessDeniedException;
+import io.spotline.storage.object.StoreUnavailableException;
 import io.spotline.storage.object.ValidatedUpload;
 import io.spotline.storage.object.WriteGuard;
 import java.io.IOException;
@@ -45,6 +46,7 @@ public final class S3ObjectStore implements ObjectStore {
     private final S3Deleter deleter;
     private final S3ConditionalWriter conditionalWriter;
     private final long partBytes;
+    private volatile boolean computesCopyChecksums = true;
 
     /** {@code uri} is only for the message about an invalid configuration. */
     public S3ObjectStore(S3Config config, String uri) throws StorageException {
@@ -214,9 +216,30 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public CopyResult copyObject(ObjectInfo source, String uri) throws IOException {
+        if (!computesCopyChecksums) {
+            return copyObject(source, uri, /* requiresChecksum= */ false);
+        }
+        try {
+            return copyObject(source, uri, /* requiresChecksum= */ true);
+        } catch (StoreUnavailableException
+                | StoreAccessDeniedException
+                | ObjectChangedException
+                | ObjectNotFoundException e) {
+            throw e;
+        } catch (StorageException e) {
+            // Some S3-compatible servers refuse such a copy, and others omit its checksum.
+            CopyResult result = copyObject(source, uri, /* requiresChecksum= */ false);
+            computesCopyChecksums = false;
+            LOGGER.info("Copies are read to verify them: {}", e.getMessage());
+            return result;
+        }
+    }
+
+    private CopyResult copyObject(ObjectInfo source, String uri, boolean requiresChecksum)
+            throws IOException {
         try (var writer =
                 new S3ObjectWriter(this, client, requests, uploader, uri, source.length())) {
-            return writer.copyObject(source, partBytes);
+            return writer.copyObject(source, partBytes, requiresChecksum);
         }
     }
 

@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.CopyPartResult;
@@ -63,6 +64,9 @@ final class S3ObjectWriter implements ObjectWriter {
     private int objectCrc;
     private int partCount;
     private @Nullable String openUploadId;
+
+    /** Null for an assembled file, because MinIO computes no checksum of a copied part. */
+    private @Nullable ChecksumAlgorithm checksumAlgorithm;
 
     @FunctionalInterface
     private interface PartSender {
@@ -152,8 +156,13 @@ final class S3ObjectWriter implements ObjectWriter {
     /**
      * Writes and completes the object as a copy of {@code source}. Ranges are copied in parallel. A
      * small object is a multipart upload too, because MinIO ignores If-None-Match in CopyObject.
+     *
+     * @param requiresChecksum whether to fail, without creating the object, unless the store
+     *     computes the CRC-32C of each copied range
      */
-    CopyResult copyObject(ObjectInfo source, long preferredPartBytes) throws IOException {
+    CopyResult copyObject(ObjectInfo source, long preferredPartBytes, boolean requiresChecksum)
+            throws IOException {
+        checksumAlgorithm = requiresChecksum ? ChecksumAlgorithm.CRC32_C : null;
         long partBytes = S3Uploader.computePartBytes(source.length(), preferredPartBytes);
         try {
             if (source.length() == 0) {
@@ -175,7 +184,13 @@ final class S3ObjectWriter implements ObjectWriter {
                                 copyPart(source.uri(), range, length, uploadId, partNumber));
             }
             String etag = completeUpload(Objects.requireNonNull(openUploadId), "*");
-            return new CopyResult(true, new ObjectInfo(uri, source.length(), etag));
+            return new CopyResult(
+                    true,
+                    requiresChecksum
+                            ? new ValidatedUpload(
+                                    new ObjectInfo(uri, source.length(), etag),
+                                    combinePartCrcs(source.length(), partBytes))
+                            : null);
         } catch (StorageException e) {
             // The replies do not say whether they refer to the source or to the destination.
             if (e instanceof StoreUnavailableException) {
@@ -191,12 +206,20 @@ final class S3ObjectWriter implements ObjectWriter {
         }
     }
 
+    private String combinePartCrcs(long length, long partBytes) {
+        for (CompletedPart part : partsByNumber.values()) {
+            countBytes(
+                    Math.min(partBytes, length - objectLength),
+                    ByteBuffer.wrap(Base64.getDecoder().decode(part.checksumCRC32C())).getInt());
+        }
+        return HexFormat.of().toHexDigits(objectCrc);
+    }
+
     /** S3 sends status 200 before it knows the outcome of a copy. */
-    static String requireEtag(@Nullable String etag) throws IOException {
+    static void requireEtag(@Nullable String etag) throws IOException {
         if (etag == null) {
             throw new IOException("the reply to a copy request has no ETag");
         }
-        return etag;
     }
 
     @Override
@@ -262,8 +285,7 @@ final class S3ObjectWriter implements ObjectWriter {
 
     private void startPart(int weight, PartSender sender) throws IOException {
         if (openUploadId == null) {
-            // Without a checksum algorithm, because MinIO computes no checksum of a copied part.
-            openUploadId = uploader.createUpload(uri, uploadToken, null);
+            openUploadId = uploader.createUpload(uri, uploadToken, checksumAlgorithm);
         }
         String uploadId = openUploadId;
         int partNumber = ++partCount;
@@ -317,8 +339,16 @@ final class S3ObjectWriter implements ObjectWriter {
                         .partNumber(partNumber)
                         .build();
         try {
-            return CompletedPart.builder()
-                    .eTag(sendToUpload(progress -> sendCopy(request, length, progress)));
+            CopyPartResult result = sendToUpload(progress -> sendCopy(request, length, progress));
+            CompletedPart.Builder part = CompletedPart.builder().eTag(result.eTag());
+            if (checksumAlgorithm == null) {
+                return part;
+            }
+            if (result.checksumCRC32C() == null) {
+                throw new StorageException(
+                        uri, "the store computes no checksum of a copy to " + uri, null);
+            }
+            return part.checksumCRC32C(result.checksumCRC32C());
         } catch (StoreUnavailableException e) {
             // Status 404 can refer to the source as well as to the upload.
             var _ = store.headObject(sourceUri);
@@ -326,12 +356,13 @@ final class S3ObjectWriter implements ObjectWriter {
         }
     }
 
-    private String sendCopy(
+    private CopyPartResult sendCopy(
             UploadPartCopyRequest request, long length, S3Requests.Progress progress)
             throws IOException {
         progress.recordUploadActivity(length);
         CopyPartResult result = client.uploadPartCopy(request).copyPartResult();
-        return requireEtag(result == null ? null : result.eTag());
+        requireEtag(result == null ? null : result.eTag());
+        return Objects.requireNonNull(result);
     }
 
     private <T> T sendToUpload(S3Requests.Request<T> request) throws IOException {

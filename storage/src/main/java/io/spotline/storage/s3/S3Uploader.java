@@ -296,7 +296,8 @@ public final class S3Uploader {
         }
     }
 
-    static String encodeCrc(int crc32c) {
+    /** Returns {@code crc32c} as S3's headers have it. */
+    public static String encodeCrc(int crc32c) {
         return Base64.getEncoder().encodeToString(ByteBuffer.allocate(4).putInt(crc32c).array());
     }
 

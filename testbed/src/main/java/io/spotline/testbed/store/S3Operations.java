@@ -7,7 +7,9 @@ import io.spotline.storage.directory.DirectoryListing;
 import io.spotline.storage.object.ListPage;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.s3.S3Uploader;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -21,6 +23,8 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import software.amazon.awssdk.utils.DateUtils;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
@@ -83,11 +87,11 @@ final class S3Operations {
                     S3Response.createEmpty(200)
                             .setHeader("ETag", uploads.commitPart(request, payloadFile));
             case COPY_OBJECT ->
-                    createCopyResult(
-                            "CopyObjectResult",
-                            buckets.commitObject(bucket, key, payloadFile, condition));
-            case COPY_PART ->
-                    createCopyResult("CopyPartResult", uploads.commitPart(request, payloadFile));
+                    S3Response.createXml(
+                            createCopyResult(
+                                    "CopyObjectResult",
+                                    buckets.commitObject(bucket, key, payloadFile, condition)));
+            case COPY_PART -> commitCopiedPart(request, payloadFile);
             case COMPLETE_UPLOAD ->
                     S3Response.createXml(
                             new XmlDocument("CompleteMultipartUploadResult")
@@ -102,11 +106,20 @@ final class S3Operations {
         };
     }
 
-    private static S3Response createCopyResult(String rootName, String etag) {
+    private S3Response commitCopiedPart(S3Request request, Path payloadFile) throws IOException {
+        CRC32C crc = new CRC32C();
+        try (var input = new CheckedInputStream(Files.newInputStream(payloadFile), crc)) {
+            input.transferTo(OutputStream.nullOutputStream());
+        }
         return S3Response.createXml(
-                new XmlDocument(rootName)
-                        .addField("ETag", etag)
-                        .addField("LastModified", Instant.now().truncatedTo(ChronoUnit.MILLIS)));
+                createCopyResult("CopyPartResult", uploads.commitPart(request, payloadFile))
+                        .addField("ChecksumCRC32C", S3Uploader.encodeCrc((int) crc.getValue())));
+    }
+
+    private static XmlDocument createCopyResult(String rootName, String etag) {
+        return new XmlDocument(rootName)
+                .addField("ETag", etag)
+                .addField("LastModified", Instant.now().truncatedTo(ChronoUnit.MILLIS));
     }
 
     private S3Response listBuckets() throws IOException {

@@ -90,12 +90,7 @@ interface AssembledFilesContract {
         }
 
         String digest = HexFormat.of().toHexDigits(combinedCrc);
-        assertThat(VersionDigests.verifyUpload(getStore(), uri, upload, digest))
-                .isEqualTo(
-                        VersionDigests.computeDigest(
-                                getStore().listObjects(uri).getFirst(), digest));
-        assertThatThrownBy(() -> VersionDigests.verifyUpload(getStore(), uri, upload, "0badc0de"))
-                .hasMessageContaining("differs from the bytes");
+        assertVersionDigest(uri, upload, digest);
         assertThat(Arrays.mismatch(getStore().readBytes(uri), expected.toByteArray()))
                 .isEqualTo(-1);
         assertThat(combinedCrc).isEqualTo(Crc32c.computeCrc(expected.toByteArray()));
@@ -116,13 +111,22 @@ interface AssembledFilesContract {
 
         Optional<ValidatedUpload> upload = getStore().putFile(uri, file);
 
-        assertThat(upload.isPresent()).isEqualTo(uri.startsWith("s3:"));
-        assertThat(VersionDigests.verifyUpload(getStore(), uri, upload, digest))
+        assertVersionDigest(uri, upload, digest);
+    }
+
+    /** Only S3 confirms checksums, so the commit reads a file in a directory. */
+    private void assertVersionDigest(String uri, Optional<ValidatedUpload> upload, String digest)
+            throws IOException {
+        if (!uri.startsWith("s3:")) {
+            assertThat(VersionDigests.verifyUpload(uri, upload, digest))
+                    .isEqualTo(VersionDigests.NONE);
+            return;
+        }
+        assertThat(VersionDigests.verifyUpload(uri, upload, digest))
                 .isEqualTo(
                         VersionDigests.computeDigest(
                                 getStore().listObjects(uri).getFirst(), digest));
-        assertThatThrownBy(
-                        () -> VersionDigests.verifyUpload(getStore(), uri, upload, "0".repeat(16)))
+        assertThatThrownBy(() -> VersionDigests.verifyUpload(uri, upload, "0badc0de"))
                 .hasMessageContaining("differs from the bytes");
     }
 

@@ -12,11 +12,13 @@ import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.object.CopyResult;
+import io.spotline.storage.object.Crc32c;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreAccessDeniedException;
+import io.spotline.storage.object.ValidatedUpload;
 import io.spotline.storage.output.DirectoryUploader;
 import io.spotline.storage.output.OutputConflictException;
 import io.spotline.storage.output.OutputExporter;
@@ -29,6 +31,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,9 +56,15 @@ interface ExportContract extends AssembledFilesContract {
         getStore().putBytes(sourceUri, content);
         ObjectInfo source = getStore().headObject(sourceUri);
 
-        ObjectInfo copy = getStore().copyObject(source, getBaseUri() + "copy +%20").serverCopy();
+        ValidatedUpload copy =
+                getStore().copyObject(source, getBaseUri() + "copy +%20").validatedCopy();
 
-        assertThat(copy).isIn(null, getStore().headObject(getBaseUri() + "copy +%20"));
+        assertThat(copy)
+                .isIn(
+                        null,
+                        new ValidatedUpload(
+                                getStore().headObject(getBaseUri() + "copy +%20"),
+                                HexFormat.of().toHexDigits(Crc32c.computeCrc(content))));
         assertThat(Arrays.mismatch(getStore().readBytes(getBaseUri() + "copy +%20"), content))
                 .isEqualTo(-1);
         getStore().putBytes(sourceUri, new byte[length + 1]);

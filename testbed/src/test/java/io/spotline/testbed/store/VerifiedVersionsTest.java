@@ -13,6 +13,7 @@ import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.object.Crc32c;
+import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectWriter;
 import io.spotline.storage.object.VersionDigests;
 import io.spotline.storage.output.OutputExporter;
@@ -24,6 +25,7 @@ import io.spotline.testbed.store.FaultRule.Action;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** No step after the upload of a named file reads it, unless its version has changed. */
+/** A file is read unless the store has confirmed its checksum at the job's own upload or copy. */
 class VerifiedVersionsTest extends StoreServerFixture {
     private static final String OUTPUT_URI = "s3://data/out";
     private static final String ATTEMPTS_URI = OutputLayout.getAttemptsUri(OUTPUT_URI, 1);
@@ -56,7 +58,7 @@ class VerifiedVersionsTest extends StoreServerFixture {
             writer.appendObject(SEGMENT_URI, SEGMENT.length, Crc32c.computeCrc(SEGMENT));
             writer.appendBytes(TRAILER);
             return VersionDigests.verifyUpload(
-                    store, FILE_URI, writer.completeObject(), HexFormat.of().toHexDigits(FILE_CRC));
+                    FILE_URI, writer.completeObject(), HexFormat.of().toHexDigits(FILE_CRC));
         }
     }
 
@@ -95,6 +97,15 @@ class VerifiedVersionsTest extends StoreServerFixture {
         Files.write(file, content);
     }
 
+    private void damageObjectBehindEtag(String uri) throws IOException {
+        ObjectInfo version = store.headObject(uri);
+        Path file = directory.resolve("store").resolve(uri.substring("s3://".length()));
+        FileTime time = Files.getLastModifiedTime(file);
+        damageObject(uri);
+        Files.setLastModifiedTime(file, time);
+        assertThat(store.headObject(uri)).isEqualTo(version);
+    }
+
     private void denyReads() throws Exception {
         faults.addRule(createRule("GET", "\\.bin$", Action.DENY).withCount(Integer.MAX_VALUE));
     }
@@ -106,8 +117,6 @@ class VerifiedVersionsTest extends StoreServerFixture {
         OutputManifest manifest = publishOutput();
         new OutputExporter(store, OUTPUT_URI, manifest, "s3://data/export").exportFiles();
 
-        assertThat(manifest.files().getFirst().isVerifiedVersion(store.headObject(FILE_URI)))
-                .isTrue();
         faults.clearRules();
         assertThat(Crc32c.computeCrc(store.readBytes("s3://data/export/files/a.bin")))
                 .isEqualTo(FILE_CRC);
@@ -165,6 +174,54 @@ class VerifiedVersionsTest extends StoreServerFixture {
     }
 
     @Test
+    void readsOnlyTheOwnPartWhoseChecksumTheStoreHasNotConfirmed() throws Exception {
+        List<OutputCommit.Output> outputs = writeOutputs();
+        OutputCommit.Part part = outputs.getFirst().parts().getFirst();
+        var unverifiedPart = new OutputCommit.Part(7, part.length(), part.digest());
+        denyReads();
+
+        assertThat(findDamagedOwnParts(outputs.getFirst())).isEmpty();
+        faults.clearRules();
+        damageObjectBehindEtag(FILE_URI);
+        assertThat(
+                        findDamagedOwnParts(
+                                new OutputCommit.Output(
+                                        "files", FileLists.SUFFIX, List.of(unverifiedPart))))
+                .containsExactly(PART);
+    }
+
+    private List<PartId> findDamagedOwnParts(OutputCommit.Output output) throws IOException {
+        return new PartVerifier(
+                        store,
+                        new OutputCommit(OUTPUT_URI, 1, List.of(output)),
+                        Map.of(),
+                        ConcurrentHashMap.newKeySet())
+                .findDamagedParts();
+    }
+
+    @Test
+    void findsAReusedFileThatIsDamagedBehindItsEtag() throws IOException {
+        List<OutputCommit.Output> outputs = writeOutputs();
+        damageObjectBehindEtag(FILE_URI);
+
+        assertThat(createReuseVerifier(outputs).findDamagedParts()).containsExactly(PART);
+        // The next leader finds the damaged copy.
+        assertThat(createReuseVerifier(outputs).findDamagedParts()).containsExactly(PART);
+    }
+
+    @Test
+    void exportsNoFileThatIsDamagedBehindItsEtag() throws IOException {
+        OutputManifest manifest = publishOutput();
+        damageObjectBehindEtag(FILE_URI);
+
+        assertThatThrownBy(
+                        new OutputExporter(store, OUTPUT_URI, manifest, "s3://data/export")
+                                ::exportFiles)
+                .hasMessageContaining("is damaged");
+        assertThat(store.findObject("s3://data/export/_SUCCESS")).isEmpty();
+    }
+
+    @Test
     void findsAReusedFileThatHasChangedSinceItsUpload() throws IOException {
         List<OutputCommit.Output> outputs = writeOutputs();
         damageObject(FILE_URI);
@@ -177,8 +234,6 @@ class VerifiedVersionsTest extends StoreServerFixture {
         OutputManifest manifest = publishOutput();
         damageObject(FILE_URI);
 
-        assertThat(manifest.files().getFirst().isVerifiedVersion(store.headObject(FILE_URI)))
-                .isFalse();
         assertThatThrownBy(
                         new OutputExporter(store, OUTPUT_URI, manifest, "s3://data/export")
                                 ::exportFiles)

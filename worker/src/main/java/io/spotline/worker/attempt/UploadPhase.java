@@ -65,7 +65,6 @@ final class UploadPhase {
                                 result.setVersionDigest(
                                         part.getVersionDigest()
                                                 + VersionDigests.verifyUpload(
-                                                        store,
                                                         uri,
                                                         store.putFile(uri, context.outputFile()),
                                                         digest)));
