@@ -112,7 +112,9 @@ final class CommandProcess implements Closeable {
                     session.startProcess(
                             Stream.concat(launcherArguments.stream(), arguments.stream()).toList(),
                             environment,
-                            observer == null ? null : observer.createTracer());
+                            observer == null
+                                    ? CommandObserver.createSignalTracer()
+                                    : observer.createTracer());
         } catch (IOException exception) {
             throw new CommandFailedException(
                     "cannot start %.500s: %s".formatted(argumentText, exception.getMessage()));
@@ -237,13 +239,33 @@ final class CommandProcess implements Closeable {
         return process.isUnsignalled();
     }
 
-    /** Call before output is accepted: a signal handler can end it early, without an error. */
+    /**
+     * Call before output is accepted: a signal handler can end it early, and a script can ignore a
+     * killed process. A kill counts against the task, whose retry then reserves more memory.
+     */
     void checkExternalSignal() throws InterruptedIOException {
-        if (process.getExternalSignal() != 0) {
-            throw new InterruptedIOException(
-                    "command %s was interrupted by signal %d from another process, so its output may be incomplete"
-                            .formatted(argumentText, process.getExternalSignal()));
+        int signal;
+        try {
+            signal = process.findExternalSignal();
+        } catch (InterruptedException _) {
+            throw restoreInterruption();
         }
+        if (signal == 0) {
+            return;
+        }
+        String cause =
+                "was interrupted by signal %d from outside, so its output may be incomplete"
+                        .formatted(signal);
+        if (signal == ProcessExit.SIGKILL) {
+            memory.recordKill();
+            throw createFailure(cause + "; one of its processes was killed" + describeMemoryKill());
+        }
+        throw new InterruptedIOException("command %s %s".formatted(argumentText, cause));
+    }
+
+    private InterruptedIOException restoreInterruption() {
+        Thread.currentThread().interrupt();
+        return new InterruptedIOException("interrupted while waiting for command " + argumentText);
     }
 
     Optional<ProcessExit> findExit() {
@@ -275,10 +297,8 @@ final class CommandProcess implements Closeable {
         timer.setTaskWaiting(true);
         try {
             outcome.get();
-        } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException(
-                    "interrupted while waiting for command " + argumentText);
+        } catch (InterruptedException _) {
+            throw restoreInterruption();
         } catch (ExecutionException exception) {
             if (exception.getCause() instanceof CommandFailedException failure) {
                 throw failure;
@@ -322,7 +342,7 @@ final class CommandProcess implements Closeable {
             failure = waitForEndOfSession();
         }
         checkCancellation();
-        if (failure == null) {
+        if (exit.status() == 0) {
             checkExternalSignal();
         }
         if (outputCopier != null) {
@@ -347,12 +367,16 @@ final class CommandProcess implements Closeable {
 
     private @Nullable String describeExitStatus(ProcessExit exit) {
         String signal = exit.getSignal() == 0 ? "" : " (signal " + exit.getSignal() + ")";
-        String cause =
-                memory.isKilledForMemory()
-                        ? ", probably for lack of memory, after a peak of %d MiB"
-                                .formatted(Math.ceilDiv(memory.getPeakBytes(), 1 << 20))
-                        : "";
-        return exit.status() == 0 ? null : "exited with status " + exit.status() + signal + cause;
+        return exit.status() == 0
+                ? null
+                : "exited with status " + exit.status() + signal + describeMemoryKill();
+    }
+
+    private String describeMemoryKill() {
+        return memory.isKilledForMemory()
+                ? ", probably for lack of memory, after a peak of %d MiB"
+                        .formatted(Math.ceilDiv(memory.getPeakBytes(), 1 << 20))
+                : "";
     }
 
     /** Returns false if the output neither ends nor grows for {@code idleOutputTimeout}. */

@@ -66,6 +66,11 @@ final class MemoryMonitor {
                         || (exit.status() != 0 && readOomKillCount() > initialOomKillCount);
     }
 
+    /** Call if one of the command's processes has died of a SIGKILL from outside. */
+    void recordKill() {
+        isKilledForMemory = true;
+    }
+
     long getPeakBytes() {
         return peakBytes;
     }

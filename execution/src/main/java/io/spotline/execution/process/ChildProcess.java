@@ -164,9 +164,9 @@ public final class ChildProcess implements Closeable {
         return isUnsignalled;
     }
 
-    /** See {@link ProcessTracer#getExternalSignal}. Returns 0 without a tracer. */
-    public int getExternalSignal() {
-        return tracer == null ? 0 : tracer.getExternalSignal();
+    /** See {@link ProcessTracer#findExternalSignal}. Returns 0 without a tracer. */
+    public int findExternalSignal() throws InterruptedException {
+        return tracer == null ? 0 : tracer.findExternalSignal();
     }
 
     public Optional<ProcessExit> findExit() {
@@ -272,7 +272,7 @@ public final class ChildProcess implements Closeable {
                     programPeakBytes = pid == programPid ? getPeakBytes(usage) : programPeakBytes;
                     tracedStatuses.add(convertStatus(status));
                     hasKilledProcess |= (status & SIGNAL_MASK) != 0;
-                    tracer.handleExit(pid);
+                    tracer.handleExit(pid, status);
                 }
             }
         } finally {

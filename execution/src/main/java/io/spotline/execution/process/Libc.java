@@ -21,6 +21,7 @@ public enum Libc {
     CLOSE,
     FCNTL,
     GETRUSAGE,
+    GETXATTR,
     PIPE2,
     POSIX_SPAWNATTR_INIT,
     POSIX_SPAWNATTR_SETFLAGS,

@@ -42,7 +42,12 @@ public final class CommandObserver {
 
     /** Returns the tracer of one process. */
     public ProcessTracer createTracer() {
-        return new Tracer(recorder, hasSandbox);
+        return new Tracer(recorder, hasSandbox, Tracer.IS_X86_64);
+    }
+
+    /** Returns a tracer that observes only signals, and detaches where it would obstruct. */
+    public static ProcessTracer createSignalTracer() {
+        return new Tracer(null, /* hasSandbox= */ false, Tracer.IS_X86_64);
     }
 
     /** Records that this JVM reads {@code file} on the command's behalf. */

@@ -1,91 +1,203 @@
 package io.spotline.execution.trace;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.spotline.execution.process.Libc;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Hides the signals that a tracee ignores, such as SIGCHLD. The kernel discards those for other
  * processes, but interrupts a tracee's system call for them. It restarts most calls by itself, but
- * not those that fail with EINTR, or a write that has made progress.
+ * not those that fail with EINTR, or a transfer that has made progress. Here, a further call does
+ * the remainder of such a call.
  */
 final class IgnoredSignals {
-    private static final long SYS_WRITE = 1;
+    static final int SYS_EPOLL_WAIT = 232;
+    static final int SYS_EPOLL_PWAIT = 281;
 
-    /** semop, rt_sigtimedwait, io_getevents, semtimedop and the epoll_wait family. */
-    private static final Set<Long> UNRESTARTED_SYSCALLS =
-            Set.of(65L, 128L, 208L, 220L, 232L, 281L, 441L);
+    private static final int SYS_WRITE = 1;
+    private static final int SYS_CLOSE = 3;
+    private static final int SYS_WRITEV = 20;
+    private static final int SYS_SENDTO = 44;
+    private static final int SYS_RECVFROM = 45;
+    private static final int MSG_PEEK = 0x2;
+    private static final int MSG_WAITALL = 0x100;
+    private static final int IOVEC_BYTES = 16;
+    private static final int TIMESPEC_BYTES = 16;
 
-    /** SIGCHLD, SIGCONT, SIGURG and SIGWINCH. */
-    private static final Set<Integer> IGNORED_BY_DEFAULT = Set.of(17, 18, 23, 28);
+    /** Beyond the 128 bytes below the stack pointer that a function may use. */
+    private static final int SCRATCH_OFFSET = 128 + TIMESPEC_BYTES;
 
-    private static final int EINTR = 4;
+    /**
+     * The index of the timeout of the epoll_wait family, rt_sigtimedwait, io_getevents and
+     * semtimedop.
+     */
+    private static final Map<Integer, Integer> TIMEOUT_INDEXES_BY_NUMBER =
+            Map.of(SYS_EPOLL_WAIT, 3, SYS_EPOLL_PWAIT, 3, 441, 3, 128, 2, 208, 4, 220, 3);
 
-    /** Restarts the call, or becomes EINTR if a handler runs first. */
-    private static final int ERESTARTNOHAND = 514;
+    /** {@code interrupted} is what the thread gets if it goes no further. */
+    private record Continuation(Registers interrupted, long requestedBytes) {}
+
+    private record Wait(long timeoutArgument, long startNanos) {}
 
     private final Ptrace ptrace;
-
-    /** The registers after the first part of each write whose remainder is being written. */
-    private final Map<Integer, long[]> writeRegistersByPid = new HashMap<>();
+    private final Map<Integer, Continuation> continuationsByPid = new HashMap<>();
+    private final Map<Integer, Wait> waitsByPid = new HashMap<>();
 
     IgnoredSignals(Ptrace ptrace) {
         this.ptrace = ptrace;
     }
 
+    /** A wait whose entry is not reported counts from its first interruption. */
+    void handleEntry(int pid, Registers call) {
+        Integer timeoutIndex = TIMEOUT_INDEXES_BY_NUMBER.get(call.getNumber());
+        if (timeoutIndex != null && !isContinuing(pid)) {
+            waitsByPid.put(pid, new Wait(call.getArgument(timeoutIndex), System.nanoTime()));
+        }
+    }
+
     /** Call before {@code signal} is delivered. */
     void handleSignal(int pid, int signal) throws IOException {
-        finishWrite(pid, 0);
-        long[] registers = ptrace.readRegisters(pid);
-        long number = registers[Ptrace.ORIG_RAX];
-        long result = registers[Ptrace.RAX];
-        boolean isPartialWrite =
-                number == SYS_WRITE && result > 0 && result < registers[Ptrace.RDX];
-        if ((isPartialWrite || (result == -EINTR && UNRESTARTED_SYSCALLS.contains(number)))
-                && isIgnored(pid, signal)) {
-            if (isPartialWrite) {
-                writeRegistersByPid.put(pid, registers.clone());
-                registers[Ptrace.RSI] += result;
-                registers[Ptrace.RDX] -= result;
+        cancelContinuation(pid);
+        Registers call = new Registers(ptrace.readRegisters(pid));
+        // These two signals are the result of a write, which a continuation would repeat forever.
+        boolean isPartial =
+                call.getResult() > 0
+                        && signal != Signals.SIGPIPE
+                        && signal != Signals.SIGXFSZ
+                        && isCompleteTransfer(call);
+        boolean isInterrupted =
+                call.getResult() == -Libc.EINTR
+                        && call.getNumber() >= 0
+                        && call.getNumber() != SYS_CLOSE;
+        if (!(isPartial || isInterrupted) || !new ThreadStatus(pid).isIgnoring(signal)) {
+            waitsByPid.remove(pid);
+        } else if (isPartial) {
+            continueTransfer(pid, call);
+        } else {
+            startContinuation(
+                    pid, call, shortenTimeout(pid, call).withRestart(call.getNumber()), 0);
+        }
+    }
+
+    /** If so, {@link #handleExit} must follow the thread's next system call. */
+    boolean isContinuing(int pid) {
+        return continuationsByPid.containsKey(pid);
+    }
+
+    /** Restores the arguments of a continued call, and gives it the total result. */
+    void handleExit(int pid, long result) throws IOException {
+        Continuation continuation = continuationsByPid.remove(pid);
+        if (continuation == null) {
+            return;
+        }
+        long earlierBytes = continuation.interrupted.getResult();
+        Registers call =
+                continuation.interrupted.withResult(
+                        earlierBytes > 0 ? earlierBytes + Math.max(0, result) : result);
+        ptrace.writeRegisters(pid, call.values);
+        if (result != -Libc.EINTR) {
+            waitsByPid.remove(pid);
+        }
+        if (earlierBytes > 0 && result == continuation.requestedBytes) {
+            continueTransfer(pid, call);
+        }
+    }
+
+    /** For a thread that has not entered its continuation. */
+    void cancelContinuation(int pid) throws IOException {
+        Continuation continuation = continuationsByPid.remove(pid);
+        if (continuation != null) {
+            ptrace.writeRegisters(pid, continuation.interrupted.values);
+        }
+    }
+
+    void removeThread(int pid) {
+        continuationsByPid.remove(pid);
+        waitsByPid.remove(pid);
+    }
+
+    /** Returns whether the call blocks until it has transferred all bytes. */
+    private static boolean isCompleteTransfer(Registers call) {
+        return switch (call.getNumber()) {
+            case SYS_WRITE, SYS_WRITEV, SYS_SENDTO -> true;
+            // A datagram can be shorter than the buffer, and its receiver asks for the address.
+            case SYS_RECVFROM ->
+                    (call.getArgument(3) & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL
+                            && call.getArgument(4) == 0;
+            default -> false;
+        };
+    }
+
+    /** Transfers the remainder of the first incomplete buffer, if there is one. */
+    private void continueTransfer(int pid, Registers call) throws IOException {
+        boolean isVector = call.getNumber() == SYS_WRITEV;
+        long offset = call.getResult();
+        for (long index = 0; index < (isVector ? call.getArgument(2) : 1); index++) {
+            long address = call.getArgument(1);
+            long length = call.getArgument(2);
+            if (isVector) {
+                ByteBuffer vector =
+                        ptrace.readFully(pid, address + index * IOVEC_BYTES, IOVEC_BYTES);
+                address = vector.getLong();
+                length = vector.getLong();
             }
-            registers[Ptrace.RAX] = -ERESTARTNOHAND;
-            ptrace.writeRegisters(pid, registers);
+            if (offset < length) {
+                Registers remainder =
+                        call.withArgument(1, address + offset)
+                                .withArgument(2, length - offset)
+                                .withRestart(isVector ? SYS_WRITE : call.getNumber());
+                startContinuation(pid, call, remainder, length - offset);
+                return;
+            }
+            offset -= length;
         }
     }
 
-    /** If so, {@link #finishWrite} must follow the exit of the process's next system call. */
-    boolean isContinuingWrite(int pid) {
-        return writeRegistersByPid.containsKey(pid);
-    }
-
-    /** Gives the process the total byte count of its write, if that has been continued. */
-    void finishWrite(int pid, long remainderResult) throws IOException {
-        long[] registers = writeRegistersByPid.remove(pid);
-        if (registers != null) {
-            registers[Ptrace.RAX] += Math.max(0, remainderResult);
-            ptrace.writeRegisters(pid, registers);
+    private Registers shortenTimeout(int pid, Registers call) throws IOException {
+        Integer index = TIMEOUT_INDEXES_BY_NUMBER.get(call.getNumber());
+        if (index == null) {
+            return call;
         }
+        long argument = call.getArgument(index);
+        Wait wait = waitsByPid.get(pid);
+        if (wait == null || wait.timeoutArgument != argument) {
+            wait = new Wait(argument, System.nanoTime());
+            waitsByPid.put(pid, wait);
+        }
+        long elapsedNanos = System.nanoTime() - wait.startNanos;
+        if (call.getNumber() == SYS_EPOLL_WAIT || call.getNumber() == SYS_EPOLL_PWAIT) {
+            long remainingMillis = (int) argument - elapsedNanos / MILLISECONDS.toNanos(1);
+            return (int) argument < 0
+                    ? call
+                    : call.withArgument(index, Math.max(0, remainingMillis));
+        }
+        if (argument == 0) {
+            return call;
+        }
+        ByteBuffer timeout = ptrace.readFully(pid, argument, TIMESPEC_BYTES);
+        long secondNanos = SECONDS.toNanos(1);
+        long seconds = timeout.getLong();
+        long nanos = timeout.getLong() - elapsedNanos;
+        seconds += Math.floorDiv(nanos, secondNanos);
+        long address = call.values[Ptrace.RSP] - SCRATCH_OFFSET;
+        ptrace.writeMemory(
+                pid,
+                address,
+                seconds < 0
+                        ? new long[2]
+                        : new long[] {seconds, Math.floorMod(nanos, secondNanos)});
+        return call.withArgument(index, address);
     }
 
-    void removeProcess(int pid) {
-        writeRegistersByPid.remove(pid);
-    }
-
-    private static boolean isIgnored(int pid, int signal) throws IOException {
-        String status = Files.readString(Path.of("/proc/" + pid, "status"), ISO_8859_1);
-        return hasSignal(status, "\nSigIgn:\t", signal)
-                || (IGNORED_BY_DEFAULT.contains(signal)
-                        && !hasSignal(status, "\nSigCgt:\t", signal));
-    }
-
-    private static boolean hasSignal(String status, String label, int signal) {
-        int maskIndex = status.indexOf(label) + label.length();
-        long mask = Long.parseUnsignedLong(status, maskIndex, status.indexOf('\n', maskIndex), 16);
-        return (mask >>> (signal - 1) & 1) != 0;
+    private void startContinuation(
+            int pid, Registers interrupted, Registers remainder, long requestedBytes)
+            throws IOException {
+        ptrace.writeRegisters(pid, remainder.values);
+        continuationsByPid.put(pid, new Continuation(interrupted, requestedBytes));
     }
 }

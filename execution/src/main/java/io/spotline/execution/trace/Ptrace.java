@@ -10,7 +10,9 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.OptionalInt;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one tracing thread. Each fails if the tracee has been killed meanwhile. */
@@ -30,16 +32,19 @@ final class Ptrace {
     static final int SYSCALL_STOP_SIGNAL = 0x85;
 
     static final int MAX_READ_BYTES = 4096;
+    static final int SYSCALL_INSTRUCTION_BYTES = 2;
 
     private static final int PTRACE_CONT = 7;
     private static final int PTRACE_GETREGS = 12;
     private static final int PTRACE_SETREGS = 13;
     private static final int PTRACE_DETACH = 17;
     private static final int PTRACE_SYSCALL = 24;
+    private static final int PTRACE_GETEVENTMSG = 0x4201;
     private static final int PTRACE_GETSIGINFO = 0x4202;
     private static final int PTRACE_SEIZE = 0x4206;
     private static final int PTRACE_INTERRUPT = 0x4207;
     private static final int PTRACE_LISTEN = 0x4208;
+    private static final int PTRACE_PEEKSIGINFO = 0x4209;
     private static final int PTRACE_GET_SYSCALL_INFO = 0x420e;
 
     /** TRACESYSGOOD, TRACEFORK, TRACEVFORK, TRACECLONE, TRACEEXEC, TRACESECCOMP and EXITKILL. */
@@ -48,7 +53,8 @@ final class Ptrace {
     private static final int REGISTER_COUNT = 27;
     private static final int SYSCALL_INFO_BYTES = 88;
     private static final int SYSCALL_INFO_EXIT = 2;
-    private static final int SI_USER = 0;
+    private static final int SIGNAL_INFO_BYTES = 128;
+    private static final int PTRACE_PEEKSIGINFO_SHARED = 1;
     private static final int WALL = 0x40000000;
     private static final int EFAULT = 14;
     private static final int ESRCH = 3;
@@ -68,11 +74,17 @@ final class Ptrace {
     /** Attaches to {@code pid} and stops it. Returns 0 or a negated errno. */
     int seizeProcess(int pid) {
         int result = Libc.PTRACE.callFunction(PTRACE_SEIZE, pid, 0, SEIZE_OPTIONS);
-        return result < 0 ? result : Libc.PTRACE.callFunction(PTRACE_INTERRUPT, pid);
+        return result < 0 ? result : interruptProcess(pid);
     }
 
-    void detachProcess(int pid) {
-        Libc.PTRACE.callFunction(PTRACE_DETACH, pid);
+    /** Returns 0 or a negated errno. */
+    int interruptProcess(int pid) {
+        return Libc.PTRACE.callFunction(PTRACE_INTERRUPT, pid);
+    }
+
+    /** Delivers {@code signal} unless it is 0. */
+    void detachProcess(int pid, int signal) {
+        Libc.PTRACE.callFunction(PTRACE_DETACH, pid, 0, signal);
     }
 
     /** Delivers {@code signal} unless it is 0. */
@@ -115,17 +127,46 @@ final class Ptrace {
                 buffer.asSlice(32, 6 * Long.BYTES).toArray(JAVA_LONG));
     }
 
-    /**
-     * Returns the process that has sent the signal of this stop with {@code kill}, by its id in the
-     * PID namespace of {@code pid}. That is 0 for a sender outside the namespace.
-     */
-    OptionalInt readSignalSender(int pid) throws IOException {
+    /** Returns the siginfo_t of this stop, or null if the thread has been killed. */
+    @Nullable ByteBuffer readSignalInfo(int pid) {
+        return Libc.PTRACE.callFunction(PTRACE_GETSIGINFO, pid, 0, buffer.address()) < 0
+                ? null
+                : copyBuffer(SIGNAL_INFO_BYTES);
+    }
+
+    /** Returns the siginfo_t of each signal in the queues of the thread and of its process. */
+    List<ByteBuffer> listPendingSignals(int pid) {
+        List<ByteBuffer> infos = new ArrayList<>();
+        for (long flags = 0; flags <= PTRACE_PEEKSIGINFO_SHARED; flags++) {
+            for (long index = 0; ; index++) {
+                // struct ptrace_peeksiginfo_args: the offset, the flags and a count of 1.
+                ioVectors.copyFrom(MemorySegment.ofArray(new long[] {index, flags | 1L << 32}));
+                if (Libc.PTRACE.callFunction(
+                                PTRACE_PEEKSIGINFO, pid, ioVectors.address(), buffer.address())
+                        <= 0) {
+                    break;
+                }
+                infos.add(copyBuffer(SIGNAL_INFO_BYTES));
+            }
+        }
+        return infos;
+    }
+
+    int readEventMessage(int pid) throws IOException {
         checkResult(
-                "PTRACE_GETSIGINFO",
-                Libc.PTRACE.callFunction(PTRACE_GETSIGINFO, pid, 0, buffer.address()));
-        return buffer.get(JAVA_INT, /* si_code */ 8) == SI_USER
-                ? OptionalInt.of(buffer.get(JAVA_INT, /* si_pid */ 16))
-                : OptionalInt.empty();
+                "PTRACE_GETEVENTMSG",
+                Libc.PTRACE.callFunction(PTRACE_GETEVENTMSG, pid, 0, buffer.address()));
+        return (int) buffer.get(JAVA_LONG, 0);
+    }
+
+    /** Returns whether {@code program} has file capabilities, which a tracee does not gain. */
+    static boolean hasCapabilities(Path program) {
+        try (Arena strings = Arena.ofConfined()) {
+            return Libc.GETXATTR.callFunction(
+                            strings.allocateFrom(program.toString()).address(),
+                            strings.allocateFrom("security.capability").address())
+                    > 0;
+        }
     }
 
     long[] readRegisters(int pid) throws IOException {
@@ -148,12 +189,27 @@ final class Ptrace {
      */
     @Nullable ByteBuffer readMemory(int pid, long address, int byteCount) throws IOException {
         int result = copyMemory(Libc.PROCESS_VM_READV, pid, address, byteCount);
-        return result == -EFAULT
-                ? null
-                : ByteBuffer.wrap(
-                                buffer.asSlice(0, checkResult("process_vm_readv", result))
-                                        .toArray(JAVA_BYTE))
-                        .order(ByteOrder.LITTLE_ENDIAN);
+        return result == -EFAULT ? null : copyBuffer(checkResult("process_vm_readv", result));
+    }
+
+    /** Returns null unless all bytes can be read. */
+    @Nullable ByteBuffer findBytes(int pid, long address, int byteCount) {
+        return copyMemory(Libc.PROCESS_VM_READV, pid, address, byteCount) == byteCount
+                ? copyBuffer(byteCount)
+                : null;
+    }
+
+    ByteBuffer readFully(int pid, long address, int byteCount) throws IOException {
+        ByteBuffer bytes = findBytes(pid, address, byteCount);
+        if (bytes == null) {
+            throw new IOException("address=%x of pid=%d is unreadable".formatted(address, pid));
+        }
+        return bytes;
+    }
+
+    private ByteBuffer copyBuffer(int byteCount) {
+        return ByteBuffer.wrap(buffer.asSlice(0, byteCount).toArray(JAVA_BYTE))
+                .order(ByteOrder.LITTLE_ENDIAN);
     }
 
     void writeMemory(int pid, long address, long[] words) throws IOException {

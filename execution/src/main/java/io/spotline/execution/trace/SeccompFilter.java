@@ -38,7 +38,9 @@ final class SeccompFilter {
     private static final int SECCOMP_FILTER_FLAG_SPEC_ALLOW = 4;
 
     private static final int EACCES = 13;
-    private static final int SYSCALL_INSTRUCTION_BYTES = 2;
+
+    /** A shorter epoll_wait does not stop, so an ignored signal can make it up to twice as long. */
+    private static final int MIN_TRACED_TIMEOUT_MILLIS = 100;
 
     private SeccompFilter() {}
 
@@ -91,7 +93,7 @@ final class SeccompFilter {
         resumeUntilSyscallStop(ptrace, pid);
         long result = ptrace.readRegisters(pid)[Ptrace.RAX];
         savedRegisters[Ptrace.RAX] = originalNumber;
-        savedRegisters[Ptrace.RIP] -= SYSCALL_INSTRUCTION_BYTES;
+        savedRegisters[Ptrace.RIP] -= Ptrace.SYSCALL_INSTRUCTION_BYTES;
         ptrace.writeRegisters(pid, savedRegisters);
         return result;
     }
@@ -114,6 +116,7 @@ final class SeccompFilter {
                         .add(encodeInstruction(BPF_JUMP_IF_EQUAL, 0, 1, SYS_IO_URING_SETUP))
                         .add(encodeInstruction(BPF_RETURN, 0, 0, RETURN_ENOSYS));
         addFstatRule(code);
+        addEpollRule(code);
         code.add(
                 encodeInstruction(
                         BPF_JUMP_IF_GREATER, numbers.size() + 1, 0, Syscall.LAST_KNOWN_NUMBER));
@@ -143,6 +146,17 @@ final class SeccompFilter {
             code.add(encodeInstruction(BPF_JUMP_IF_EQUAL, count - index, 0, distances.get(index)));
         }
         code.add(encodeInstruction(BPF_RETURN, 0, 0, RETURN_TRACE))
+                .add(encodeInstruction(BPF_RETURN, 0, 0, RETURN_ALLOW));
+    }
+
+    /** Decides epoll_wait and epoll_pwait, and continues with the number of any other call. */
+    private static void addEpollRule(LongStream.Builder code) {
+        code.add(encodeInstruction(BPF_JUMP_IF_EQUAL, 1, 0, IgnoredSignals.SYS_EPOLL_WAIT))
+                .add(encodeInstruction(BPF_JUMP_IF_EQUAL, 0, 5, IgnoredSignals.SYS_EPOLL_PWAIT))
+                .add(encodeInstruction(BPF_LOAD_WORD, 0, 0, FOURTH_ARGUMENT_OFFSET))
+                .add(encodeInstruction(BPF_JUMP_IF_GREATER, 2, 0, Integer.MAX_VALUE))
+                .add(encodeInstruction(BPF_JUMP_IF_GREATER, 0, 1, MIN_TRACED_TIMEOUT_MILLIS - 1))
+                .add(encodeInstruction(BPF_RETURN, 0, 0, RETURN_TRACE))
                 .add(encodeInstruction(BPF_RETURN, 0, 0, RETURN_ALLOW));
     }
 

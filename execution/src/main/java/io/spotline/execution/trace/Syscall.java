@@ -43,7 +43,8 @@ record Syscall(Operation operation, int pathIndex, boolean hasDirectory) {
         BIND,
         SECCOMP,
         PTRACE,
-        KILL,
+        /** Concerns signals or timeouts, and no dependency. */
+        CONTROL,
         READ_SIGNAL,
         UNOBSERVABLE
     }
@@ -87,7 +88,10 @@ record Syscall(Operation operation, int pathIndex, boolean hasDirectory) {
         addDescriptorCalls(Operation.BIND, 49);
         addDescriptorCalls(Operation.SECCOMP, 317);
         addDescriptorCalls(Operation.PTRACE, 101);
-        addDescriptorCalls(Operation.KILL, 62);
+        // The kill family, prctl and exit_group
+        addDescriptorCalls(Operation.CONTROL, 62, 129, 200, 234, 297, 424, 157, 231);
+        // The epoll_wait family, io_getevents and semtimedop
+        addDescriptorCalls(Operation.CONTROL, 232, 281, 441, 208, 220);
         // rt_sigpending, rt_sigtimedwait and signalfd, which get a blocked signal without a stop
         addDescriptorCalls(Operation.READ_SIGNAL, 127, 128, 282, 289);
         // System V and POSIX IPC, keys, the kernel's log, file events, other processes and BPF

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the arguments of a system call, and reports its accesses to an {@link AccessRecorder}. */
 final class SyscallDecoder {
-    private static final int AT_FDCWD = -100;
+    static final int AT_FDCWD = -100;
     private static final int AT_SYMLINK_NOFOLLOW = 0x100;
     private static final int O_ACCMODE = 3;
     private static final int O_RDONLY = 0;
@@ -310,7 +310,7 @@ final class SyscallDecoder {
         return memory != null && memory.get() == 0;
     }
 
-    private static String decodeString(ByteBuffer memory) throws IOException {
+    static String decodeString(ByteBuffer memory) throws IOException {
         int endIndex = memory.position();
         while (endIndex < memory.limit() && memory.get(endIndex) != 0) {
             endIndex++;
@@ -323,8 +323,7 @@ final class SyscallDecoder {
     }
 
     /** Returns null if {@code descriptor} is needed, and is not that of a file. */
-    private static @Nullable Path resolveName(int pid, int descriptor, String name)
-            throws IOException {
+    static @Nullable Path resolveName(int pid, int descriptor, String name) throws IOException {
         if (name.startsWith("/")) {
             return Path.of(name);
         }

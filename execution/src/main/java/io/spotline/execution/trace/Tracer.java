@@ -6,105 +6,210 @@ import io.spotline.execution.process.ProcessTracer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Dispatches the ptrace stops of one process and its descendants. */
+/**
+ * Dispatches the ptrace stops of one process and its descendants. Without the seccomp filter, it
+ * records no dependencies, and stops at every system call.
+ */
 final class Tracer implements ProcessTracer {
+    static final boolean IS_X86_64 = System.getProperty("os.arch").equals("amd64");
+
     private static final int EVENT_EXEC = 4;
     private static final int EVENT_SECCOMP = 7;
     private static final int EVENT_STOP = 128;
-    private static final int SIGTRAP = 5;
-    private static final int SIGCHLD = 17;
+    private static final int SIGNAL_MASK = 0x7f;
+    private static final Duration DEATH_TIMEOUT = Duration.ofMinutes(1);
 
     private final Ptrace ptrace = new Ptrace();
+    private final Tracees tracees = new Tracees();
     private final IgnoredSignals ignoredSignals = new IgnoredSignals(ptrace);
-    private final ExternalSignals externalSignals = new ExternalSignals(ptrace);
+    private final TracerRelease release = new TracerRelease(ptrace, tracees);
     private final Map<Integer, AccessRecorder.Completion> completionsByPid = new HashMap<>();
     private final Set<Integer> sentSignals = new HashSet<>();
-    private final AccessRecorder recorder;
-    private final SyscallDecoder decoder;
+    private final ExternalSignals externalSignals;
+    private final boolean observesSyscalls;
+    private final @Nullable AccessRecorder recorder;
+    private final @Nullable SyscallDecoder decoder;
+    private boolean hasFilter;
     private boolean hasDeliveredSignal;
 
-    Tracer(AccessRecorder recorder, boolean hasSandbox) {
+    /**
+     * @param recorder null for a process that must not get the filter
+     * @param observesSyscalls false on a processor whose registers are not known here
+     */
+    Tracer(@Nullable AccessRecorder recorder, boolean hasSandbox, boolean observesSyscalls) {
         this.recorder = recorder;
-        decoder = new SyscallDecoder(ptrace, recorder, hasSandbox);
+        this.observesSyscalls = observesSyscalls;
+        decoder = recorder == null ? null : new SyscallDecoder(ptrace, recorder, hasSandbox);
+        externalSignals = new ExternalSignals(ptrace, tracees, observesSyscalls);
     }
 
     @Override
-    public boolean attachProcess(int pid) {
-        try {
-            if (!System.getProperty("os.arch").equals("amd64")) {
-                throw new IOException("the processor is not x86-64");
-            }
-            Ptrace.checkResult("PTRACE_SEIZE", ptrace.seizeProcess(pid));
-            ptrace.waitForStop(pid);
-            SeccompFilter.installFilter(ptrace, pid);
-            ptrace.resumeProcess(pid, /* stopsAtSyscall= */ false, 0);
-            return true;
-        } catch (IOException exception) {
-            ptrace.detachProcess(pid);
-            recorder.markUnproven("its command could not be traced: " + exception.getMessage());
+    public synchronized boolean attachProcess(int pid) {
+        // Nothing would show when to release the process.
+        if (recorder == null && !observesSyscalls) {
             return false;
         }
+        try {
+            Ptrace.checkResult("PTRACE_SEIZE", ptrace.seizeProcess(pid));
+            ptrace.waitForStop(pid);
+        } catch (IOException exception) {
+            ptrace.detachProcess(pid, 0);
+            markUnproven("its command could not be traced", exception);
+            return false;
+        }
+        tracees.addThread(pid);
+        try {
+            if (!observesSyscalls) {
+                throw new IOException("the processor is not x86-64");
+            } else if (recorder != null) {
+                SeccompFilter.installFilter(ptrace, pid);
+                hasFilter = true;
+            }
+        } catch (IOException exception) {
+            markUnproven("its command could not be traced", exception);
+        }
+        resumeThread(pid, 0);
+        return hasFilter;
     }
 
     @Override
-    public void handleStop(int pid, int waitStatus) {
-        int signal = waitStatus >> 8 & 0xff;
+    public synchronized void handleStop(int pid, int waitStatus) {
         int event = waitStatus >> 16;
-        externalSignals.addProcess(pid);
-        if (event == EVENT_STOP && signal != SIGTRAP) {
+        int stopSignal = waitStatus >> 8 & 0xff;
+        int signal = event == 0 && stopSignal != Ptrace.SYSCALL_STOP_SIGNAL ? stopSignal : 0;
+        // A continued call must first get its arguments back.
+        if (release.hasStarted() && !ignoredSignals.isContinuing(pid)) {
+            release.detachThread(pid, signal);
+            return;
+        }
+        tracees.addThread(pid);
+        if (event == EVENT_STOP && stopSignal != Signals.SIGTRAP) {
             ptrace.listenToProcess(pid);
             return;
         }
-        boolean isSignal = event == 0 && signal != Ptrace.SYSCALL_STOP_SIGNAL;
-        hasDeliveredSignal |= isSignal && signal != SIGCHLD;
-        synchronized (recorder) {
-            try {
+        try {
+            if (signal != 0) {
+                handleSignal(pid, signal);
+            } else if (event == 0) {
+                handleSyscallStop(pid);
+            } else if (event == EVENT_SECCOMP && hasFilter) {
+                handleFilterStop(pid);
+            } else if (event == EVENT_EXEC) {
+                handleExecution(pid);
+            }
+        } catch (IOException | RuntimeException exception) {
+            // A process that has been killed does not make its system call.
+            if (hasFilter && ptrace.isStopped(pid)) {
+                markUnproven("a system call of its command could not be observed", exception);
+            }
+        }
+        if (release.hasStarted() && !ignoredSignals.isContinuing(pid)) {
+            release.detachThread(pid, signal);
+            notifyAll();
+        } else {
+            resumeThread(pid, signal);
+        }
+    }
+
+    private void resumeThread(int pid, int signal) {
+        ptrace.resumeProcess(
+                pid,
+                (observesSyscalls && !hasFilter)
+                        || completionsByPid.containsKey(pid)
+                        || ignoredSignals.isContinuing(pid)
+                        || tracees.isKilling(pid)
+                        || externalSignals.needsExit(pid),
+                signal);
+    }
+
+    private void markUnproven(String reason, Exception cause) {
+        if (recorder != null) {
+            recorder.markUnproven(reason + ": " + cause.getMessage());
+        }
+    }
+
+    private void handleSignal(int pid, int signal) throws IOException {
+        hasDeliveredSignal |= signal != Signals.SIGCHLD;
+        if (release.hasStarted()) {
+            ignoredSignals.cancelContinuation(pid);
+            return;
+        }
+        externalSignals.handleSignal(pid, signal);
+        if (observesSyscalls) {
+            ignoredSignals.handleSignal(pid, signal);
+        }
+    }
+
+    private void handleSyscallStop(int pid) throws IOException {
+        Registers call = new Registers(ptrace.readRegisters(pid));
+        if (call.isEntry() && (!hasFilter || !ptrace.readSyscallInfo(pid).isExit())) {
+            if (!hasFilter) {
+                handleEntry(pid, call);
+                release.startIfNeeded(pid, call);
+            }
+            return;
+        }
+        tracees.handleExit(pid);
+        externalSignals.handleExit(pid, call);
+        ignoredSignals.handleExit(pid, call.getResult());
+        AccessRecorder.Completion completion = completionsByPid.remove(pid);
+        if (completion != null && recorder != null) {
+            synchronized (recorder) {
                 recorder.beginStop(pid);
-                if (isSignal) {
-                    externalSignals.handleSignal(pid, signal);
-                    ignoredSignals.handleSignal(pid, signal);
-                } else if (event == 0 || event == EVENT_SECCOMP) {
-                    handleSyscall(pid, event, ptrace.readSyscallInfo(pid));
-                } else if (event == EVENT_EXEC) {
-                    handleExit(pid);
-                    decoder.decodeExecution(pid);
-                }
-            } catch (IOException | RuntimeException exception) {
-                // A process that has been killed does not make its system call.
-                if (ptrace.isStopped(pid)) {
-                    recorder.markUnproven(
-                            "a system call of its command could not be observed: "
-                                    + exception.getMessage());
+                completion.recordResult(call.getResult() >= 0);
+            }
+        }
+    }
+
+    private void handleFilterStop(int pid) throws IOException {
+        Ptrace.SyscallInfo info = ptrace.readSyscallInfo(pid);
+        Syscall.Operation operation = Syscall.getSyscall((int) info.numberOrResult()).operation();
+        if (info.architecture() == SeccompFilter.AUDIT_ARCH_X86_64
+                && (operation == Syscall.Operation.CONTROL
+                        || operation == Syscall.Operation.READ_SIGNAL)) {
+            handleEntry(pid, new Registers(ptrace.readRegisters(pid)));
+            if (operation == Syscall.Operation.CONTROL) {
+                return;
+            }
+        }
+        if (recorder != null && decoder != null) {
+            synchronized (recorder) {
+                recorder.beginStop(pid);
+                AccessRecorder.Completion completion = decoder.decodeSyscall(pid, info);
+                if (completion != null) {
+                    completionsByPid.put(pid, completion);
                 }
             }
         }
-        ptrace.resumeProcess(
-                pid,
-                completionsByPid.containsKey(pid) || ignoredSignals.isContinuingWrite(pid),
-                isSignal ? signal : 0);
     }
 
-    private void handleSyscall(int pid, int event, Ptrace.SyscallInfo info) throws IOException {
-        if (event == EVENT_SECCOMP
-                && info.architecture() == SeccompFilter.AUDIT_ARCH_X86_64
-                && Syscall.getSyscall((int) info.numberOrResult()).operation()
-                        == Syscall.Operation.KILL) {
-            recordSignal(pid, (int) info.arguments()[0], (int) info.arguments()[1]);
-        } else if (event == EVENT_SECCOMP) {
-            AccessRecorder.Completion completion = decoder.decodeSyscall(pid, info);
-            if (completion != null) {
-                completionsByPid.put(pid, completion);
-            }
-        } else if (info.isExit()) {
-            ignoredSignals.finishWrite(pid, info.numberOrResult());
-            AccessRecorder.Completion completion = completionsByPid.remove(pid);
-            if (completion != null) {
-                completion.recordResult(info.numberOrResult() >= 0);
+    private void handleEntry(int pid, Registers call) throws IOException {
+        tracees.handleEntry(pid, call);
+        externalSignals.handleEntry(pid, call);
+        ignoredSignals.handleEntry(pid, call);
+        if (call.getNumber() == 62) {
+            recordSignal(pid, (int) call.getArgument(0), (int) call.getArgument(1));
+        }
+    }
+
+    private void handleExecution(int pid) throws IOException {
+        // Another thread than the first takes over the id of the process, and has no exit.
+        int formerPid = ptrace.readEventMessage(pid);
+        if (formerPid != pid) {
+            handleExit(formerPid, 0);
+        }
+        endProgram(pid);
+        if (hasFilter && recorder != null && decoder != null) {
+            synchronized (recorder) {
+                recorder.beginStop(pid);
+                decoder.decodeExecution(pid);
             }
         }
     }
@@ -126,23 +231,53 @@ final class Tracer implements ProcessTracer {
         return Set.copyOf(sentSignals);
     }
 
+    /** A killed process closes its pipes before its exit is reported, so this waits for that. */
     @Override
-    public int getExternalSignal() {
+    public synchronized int findExternalSignal() throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + DEATH_TIMEOUT.toNanos();
+        while (externalSignals.getLastSignal() == 0 && !release.hasStarted() && hasDyingThread()) {
+            long remainingMillis = Duration.ofNanos(deadlineNanos - System.nanoTime()).toMillis();
+            if (remainingMillis <= 0) {
+                return Signals.SIGKILL;
+            }
+            wait(remainingMillis);
+        }
         return externalSignals.getLastSignal();
+    }
+
+    private boolean hasDyingThread() {
+        return tracees.listPids().stream()
+                .anyMatch(pid -> ThreadStatus.hasFlag(pid, ThreadStatus.PF_SIGNALED));
     }
 
     /** An unproven command can have a peer outside its descendants, which a signal also ends. */
     @Override
     public boolean excludesSignals() {
+        if (recorder == null || decoder == null) {
+            return false;
+        }
         synchronized (recorder) {
             return !hasDeliveredSignal && !decoder.hasReadSignals() && recorder.isProven();
         }
     }
 
     @Override
-    public void handleExit(int pid) {
+    public synchronized void handleExit(int pid, int waitStatus) {
+        if (release.hasStarted()) {
+            release.removeThread(pid);
+            return;
+        }
+        externalSignals.handleDeath(pid, waitStatus & SIGNAL_MASK);
+        tracees.removeThread(pid);
+        endProgram(pid);
+        notifyAll();
+    }
+
+    private void endProgram(int pid) {
         completionsByPid.remove(pid);
-        ignoredSignals.removeProcess(pid);
-        recorder.endProgram(pid);
+        ignoredSignals.removeThread(pid);
+        if (recorder != null) {
+            recorder.endProgram(pid);
+        }
     }
 }

@@ -360,6 +360,26 @@ class BatchFunctionTest {
         }
     }
 
+    @Test
+    void rejectsABatchWhoseSubprocessWasKilled() throws Exception {
+        Path pidFile = directory.resolve("pid");
+        PythonFunction function =
+                createFunction(
+                        """
+                        def run(batch):
+                            os.system("echo $$ >%s; exec sleep 60")
+                            return batch
+                        """
+                                .formatted(pidFile));
+        Process signaller = CommandIsolationTest.startSignaller(pidFile, "KILL");
+        try {
+            assertThatThrownBy(() -> mapNumbers(2, function))
+                    .hasMessageContaining("interrupted by signal 9");
+        } finally {
+            signaller.destroy();
+        }
+    }
+
     private PythonFunction createFunction(String code) throws IOException {
         return createFunction(code, UnaryOperator.identity());
     }

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The signals, the session and the stderr of commands. */
 @Timeout(60)
@@ -96,7 +95,6 @@ class CommandIsolationTest {
     }
 
     @Test
-    @ExpectedToFail("Without a tracer, the exit status is all that a worker observes.")
     void rejectsStatusZeroAfterASignalToAnUntracedCommandAlone() throws Exception {
         assertThat(catchExternalSignal("TERM", Command::withoutTracing))
                 .hasMessageContaining("interrupted by signal");

@@ -4,11 +4,13 @@ import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.spotline.execution.external.DependencyDigester;
 import io.spotline.execution.process.ProcessTracer;
 import io.spotline.execution.trace.TracedScripts.Result;
 import io.spotline.execution.trace.TracedScripts.Trace;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A traced script behaves like an untraced one. */
@@ -56,6 +59,45 @@ class TracerTest {
         assertThat(trace.dependencies().getUnprovenReason()).isEmpty();
     }
 
+    /** The program must get the same results as without any tracer. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "perl -e 'print syscall(101, 0, 0, 0, 0)'",
+                // PTRACE_SEIZE of a child that has started, and is blocked.
+                "perl -e '$pid = fork or sleep 60, exit; select(undef, undef, undef, 0.2); print syscall(101, 0x4206, $pid, 0, 0); kill 9, $pid'",
+                // As in a leak sanitizer, a child with CLONE_UNTRACED attaches to its parent.
+                "perl -e '$pid = $$; syscall(157, 0x59616d61, -1); if (syscall(56, 0x800011, 0, 0, 0, 0)) { wait } else { print syscall(101, 0x4206, $pid + 0, 0, 0) }'",
+                "cp /bin/grep .; chmod u+s grep; ./grep -E 'TracerPid|NoNewPrivs|Seccomp' /proc/self/status",
+                "perl -e '$parameters = \"\\0\" x 120; print syscall(425, 1, $parameters) < 0'"
+            })
+    void signalTracerDoesNotObstruct(String script) throws Exception {
+        Result result =
+                scripts.traceScript(script, _ -> CommandObserver.createSignalTracer()).result();
+
+        assertThat(result.output()).isEqualTo(scripts.runUntraced(script).output());
+        assertThat(result.exit().status()).isZero();
+    }
+
+    /** As on AArch64. */
+    @ParameterizedTest
+    @CsvSource({
+        "ulimit -f 1; yes >rows, 25",
+        "sleep 60 & kill -KILL $!; wait, 9",
+        "yes | head -n 1, 0"
+    })
+    void observesSignalsWithoutSystemCalls(String script, int expectedSignal) throws Exception {
+        AccessRecorder recorder =
+                new AccessRecorder(
+                        new DependencyDigester(""), new PathScope(List.of(), scripts.root), false);
+        Tracer tracer = new Tracer(recorder, false, /* observesSyscalls= */ false);
+
+        scripts.traceScript("ulimit -c 0; " + script, _ -> tracer);
+
+        assertThat(tracer.findExternalSignal()).isEqualTo(expectedSignal);
+        assertThat(recorder.isProven()).isFalse();
+    }
+
     @Test
     void daemonKeepsWorkingAfterTheCommandHasExited() throws Exception {
         scripts.traceScript(
@@ -92,8 +134,8 @@ class TracerTest {
         }
 
         @Override
-        public int getExternalSignal() {
-            return tracer.getExternalSignal();
+        public int findExternalSignal() throws InterruptedException {
+            return tracer.findExternalSignal();
         }
 
         @Override
@@ -102,8 +144,8 @@ class TracerTest {
         }
 
         @Override
-        public void handleExit(int pid) {
-            tracer.handleExit(pid);
+        public void handleExit(int pid, int waitStatus) {
+            tracer.handleExit(pid, waitStatus);
         }
 
         @Override
