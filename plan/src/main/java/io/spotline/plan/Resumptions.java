@@ -1,6 +1,5 @@
 package io.spotline.plan;
 
-import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.DependencyChanges;
 import io.spotline.protocol.message.DependencySummary;
@@ -15,6 +14,9 @@ import java.util.TreeMap;
 
 /** The rules by which a stage that runs again makes others run again. */
 public final class Resumptions {
+    /** The {@code scatter_index} of the check of a resumed job's stages. */
+    public static final int NO_SCATTER_INDEX = -1;
+
     private Resumptions() {}
 
     public static StageReuse createRerun(String reason) {
@@ -91,21 +93,8 @@ public final class Resumptions {
         return resumption.build();
     }
 
-    /**
-     * Returns the dependencies of the reused stages of {@code job}, and those of its cache entries.
-     */
-    public static NavigableMap<Integer, DependencySummary> listAllDependencies(JobSubmitted job) {
-        NavigableMap<Integer, DependencySummary> summaries = listDependencies(job.getResumption());
-        CacheEntries.indexDependencyDigests(job)
-                .forEach(
-                        (digest, index) ->
-                                summaries.put(
-                                        index,
-                                        DependencySummary.newBuilder()
-                                                .addRecordIds(
-                                                        CacheEntries.createDependencyId(
-                                                                job, digest))
-                                                .build()));
-        return summaries;
+    /** Returns whether {@code changes} concerns the resumed stages, and not only one scatter. */
+    public static boolean concernsStages(DependencyChanges changes) {
+        return !changes.hasScatterIndex() || changes.getScatterIndex() == NO_SCATTER_INDEX;
     }
 }

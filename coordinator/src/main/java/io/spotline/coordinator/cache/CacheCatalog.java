@@ -64,7 +64,7 @@ public final class CacheCatalog {
      * Returns {@code job}, whose inputs are pinned, with the lookup of its branches if it has a
      * cache.
      */
-    public JobSubmitted addLookup(JobSubmitted job) throws IOException {
+    public JobSubmitted addLookup(JobSubmitted job) throws IOException, InterruptedException {
         JobOptions options = job.getOptions();
         if (options.getCacheName().isEmpty()) {
             return job;
@@ -74,6 +74,7 @@ public final class CacheCatalog {
                 options.getCacheTtlSeconds() > 0
                         ? options.getCacheTtlSeconds()
                         : (double) DEFAULT_TTL.toSeconds();
+        deleteExpiredDescriptors(options.getCacheName(), nowMicros);
         long generation = leader.getState().getCacheGeneration(options.getCacheName());
         StoredCache cache = getCache(options.getCacheName(), generation);
         EntryFinder finder = new EntryFinder(job, cache, nowMicros);
@@ -94,6 +95,17 @@ public final class CacheCatalog {
                 .setCacheLookup(
                         finder.readEntries(cache.listDescriptors()).setGeneration(generation))
                 .build();
+    }
+
+    /** A new use would renew the entries that have expired since the last collection. */
+    private void deleteExpiredDescriptors(String name, long nowMicros)
+            throws IOException, InterruptedException {
+        long generation = leader.getState().getCacheGeneration(name);
+        if (getCache(name, generation).readUses().stream()
+                .anyMatch(use -> use.getExpiryMicros() <= nowMicros && !isActive(use, nowMicros))) {
+            // The next collection deletes their data.
+            var _ = deleteUnusedDescriptors(name, generation);
+        }
     }
 
     public CacheList listCaches() throws IOException {

@@ -9,6 +9,7 @@ import io.spotline.protocol.message.JobSubmitted;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,7 @@ final class EntryFinder {
                         ? "the entries of the job's branches exceed %d MiB"
                                 .formatted(MAX_ENTRY_BYTES >> 20)
                         : "its entry is damaged";
+        BitSet rerunIndexes = RerunBranches.findBranchIndexes(job);
         CacheLookup.Builder result = CacheLookup.newBuilder().setTimeMicros(timeMicros);
         for (int index = 0; index < lookups.length; index++) {
             BranchLookup.Builder lookup = lookups[index].toBuilder();
@@ -98,6 +100,9 @@ final class EntryFinder {
                 result.addBranches(lookup);
             } else if (job.getDefinition().getVerifyDeterminism()) {
                 result.addBranches(lookup.setMissReason("the job runs with --verify-determinism"));
+            } else if (rerunIndexes.get(index)) {
+                result.addBranches(
+                        lookup.setMissReason("--rerun names one of its stages, or one before it"));
             } else if (stored == null) {
                 result.addBranches(
                         lookup.setMissReason(

@@ -45,8 +45,13 @@ public record JobMetadata(List<StateRecord> records) {
      */
     public JobSubmitted getCheckedSubmission() {
         JobSubmitted submission = getSubmission().getJobSubmitted();
-        return findRecord(RecordCase.DEPENDENCY_CHANGES)
-                .map(record -> Resumptions.applyChanges(submission, record.getDependencyChanges()))
+        return records.stream()
+                .map(StateRecord::getRecord)
+                .filter(MetadataRecord::hasDependencyChanges)
+                .map(MetadataRecord::getDependencyChanges)
+                .filter(Resumptions::concernsStages)
+                .findFirst()
+                .map(changes -> Resumptions.applyChanges(submission, changes))
                 .map(resumption -> submission.toBuilder().setResumption(resumption).build())
                 .orElse(submission);
     }

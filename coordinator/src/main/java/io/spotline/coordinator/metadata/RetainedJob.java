@@ -1,5 +1,6 @@
 package io.spotline.coordinator.metadata;
 
+import io.spotline.plan.Resumptions;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.DataSaved;
 import io.spotline.protocol.message.Failure;
@@ -401,6 +402,13 @@ final class RetainedJob {
             case STAGE_COMPLETED -> new Slot(kind, record.getStageCompleted().getStageIndex());
             case CHECKPOINT_SAVED -> new Slot(kind, record.getCheckpointSaved().getStageIndex());
             case BRANCH_FAILED -> new Slot(kind, record.getBranchFailed().getBranchIndex());
+            // A scatter's index is negative, so that it differs from that of every stage.
+            case DEPENDENCY_CHANGES ->
+                    new Slot(
+                            kind,
+                            Resumptions.concernsStages(record.getDependencyChanges())
+                                    ? 0
+                                    : -1 - record.getDependencyChanges().getScatterIndex());
             case STORE_COPIES -> new Slot(kind, record.getStoreCopies().getStageIndex());
             case CHECKPOINT_RELEASED ->
                     new Slot(kind, record.getCheckpointReleased().getStageIndex());
@@ -410,7 +418,6 @@ final class RetainedJob {
                     OUTPUT_FOUND,
                     OUTPUT_MARKED,
                     PUBLICATION_STATE,
-                    DEPENDENCY_CHANGES,
                     REUSE_CHECKED,
                     DATA_SAVED,
                     DATA_RELEASED ->

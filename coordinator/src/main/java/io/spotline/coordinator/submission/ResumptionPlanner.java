@@ -149,6 +149,7 @@ public final class ResumptionPlanner {
         for (String name : submission.getOptions().getRerunStagesList()) {
             markRerunStages(name);
         }
+        addRerunIndexes();
         Set<Long> ownerJobIds = new TreeSet<>();
         for (int index = 0; index < stages.size(); index++) {
             Resumptions.addStage(resumption, submission.getGraph(), planStage(index));
@@ -185,6 +186,21 @@ public final class ResumptionPlanner {
         }
         rerunSourceIndexes.or(sourceIndexes);
         rerunIndexes.or(indexes);
+    }
+
+    /** A number names a stage of the resumed job, whose index can differ in this one. */
+    private void addRerunIndexes() {
+        Set<String> sourceNames =
+                rerunSourceIndexes.stream()
+                        .mapToObj(index -> data.getStages(index).getPlan().getName())
+                        .collect(Collectors.toSet());
+        IntStream.range(0, stages.size())
+                .filter(
+                        index ->
+                                rerunIndexes.get(index)
+                                        || sourceNames.contains(
+                                                stages.get(index).getPlan().getName()))
+                .forEach(resumption::addRerunStageIndexes);
     }
 
     private static BitSet findStages(List<RetainedStage> stages, String name) {

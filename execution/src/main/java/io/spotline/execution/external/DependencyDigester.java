@@ -42,17 +42,20 @@ public final class DependencyDigester {
 
     /** Returns a clause that names the first difference; empty if {@code record} is valid here. */
     public Optional<String> findDifference(DependencyRecord record) {
-        for (Dependency dependency : record.getDependenciesList()) {
-            DependencyKey key = new DependencyKey(dependency.getKind(), dependency.getName());
-            try {
-                if (computeDigest(key) != dependency.getDigest()) {
-                    return Optional.of(key.describeValue() + " has changed");
-                }
-            } catch (IOException exception) {
-                return Optional.of(describeFailure(key, exception));
-            }
+        return record.getDependenciesList().stream()
+                .flatMap(dependency -> findDifference(dependency).stream())
+                .findFirst();
+    }
+
+    public Optional<String> findDifference(Dependency dependency) {
+        DependencyKey key = new DependencyKey(dependency.getKind(), dependency.getName());
+        try {
+            return computeDigest(key) == dependency.getDigest()
+                    ? Optional.empty()
+                    : Optional.of(key.describeValue() + " has changed");
+        } catch (IOException exception) {
+            return Optional.of(describeFailure(key, exception));
         }
-        return Optional.empty();
     }
 
     /** Adds the current digest of {@code key}, or makes {@code dependencies} unproven. */

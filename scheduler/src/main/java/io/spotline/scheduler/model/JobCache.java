@@ -2,11 +2,9 @@ package io.spotline.scheduler.model;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.message.BranchLookup;
 import io.spotline.protocol.message.CacheEntry;
 import io.spotline.protocol.message.CacheMiss;
-import io.spotline.protocol.message.DependencyChanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,6 +29,7 @@ public final class JobCache {
     private static final int MAX_NAME_COUNT = 100;
 
     public final CacheHits hits;
+    public final EntryDependencies dependencies;
     private final JobRun job;
     private final List<BranchLookup> lookups;
 
@@ -50,7 +49,6 @@ public final class JobCache {
 
     private final Map<String, CacheMiss.Builder> missesByReason = new LinkedHashMap<>();
     private final Map<StageRun, Long> digestsBySharedStage = new HashMap<>();
-    private final Map<Long, String> differencesByDependencyDigest = new HashMap<>();
 
     /** The completed branches whose checkpoints are awaited, in the order of their completion. */
     private final Set<BranchRun> uploadingBranches = new LinkedHashSet<>();
@@ -62,6 +60,7 @@ public final class JobCache {
         this.job = job;
         lookups = job.submission.getCacheLookup().getBranchesList();
         hits = new CacheHits(job);
+        dependencies = new EntryDependencies(job);
         job.branches.getScatters().stream()
                 .filter(scatter -> scatter.undecidedCount > 0)
                 .forEach(uncheckedScatters::add);
@@ -77,17 +76,6 @@ public final class JobCache {
         return lookups.get(branchIndex).getEntry();
     }
 
-    public void applyChanges(DependencyChanges changes) {
-        CacheEntries.indexDependencyDigests(job.submission)
-                .forEach(
-                        (digest, index) -> {
-                            if (changes.containsDifferencesByStageIndex(index)) {
-                                differencesByDependencyDigest.put(
-                                        digest, changes.getDifferencesByStageIndexOrThrow(index));
-                            }
-                        });
-    }
-
     /**
      * Decides the entries whose checks have become possible, and returns the new hits. The result
      * depends only on the job's records.
@@ -98,9 +86,15 @@ public final class JobCache {
             return List.of();
         }
         for (ScatterRun scatter : List.copyOf(uncheckedScatters)) {
-            if (scatter.sharedStages.stream().allMatch(StageRun::isCompleted)) {
-                uncheckedScatters.remove(scatter);
-                startSpotChecks(scatter);
+            // A shared stage can write a file on which an entry depends.
+            if (!dependencies.isAwaited(scatter)
+                    && scatter.sharedStages.stream().allMatch(StageRun::isCompleted)) {
+                rejectChangedSharedData(scatter);
+                dependencies.requestCheck(scatter, listUndecidedIndexes(scatter));
+                if (!dependencies.isAwaited(scatter)) {
+                    uncheckedScatters.remove(scatter);
+                    startSpotChecks(scatter);
+                }
             }
         }
         List<BranchRun> newHits = new ArrayList<>();
@@ -118,9 +112,19 @@ public final class JobCache {
         return scatter.streamBranchIndexes().filter(job.branches::isUndecided).boxed().toList();
     }
 
+    private void rejectChangedSharedData(ScatterRun scatter) {
+        for (int index : listUndecidedIndexes(scatter)) {
+            if (getEntry(index).getSharedDataDigest() != digestSharedData(index)) {
+                rejectEntry(index, "a shared dataset that it reads has changed");
+            }
+        }
+    }
+
     private void startSpotChecks(ScatterRun scatter) {
         for (int index : listUndecidedIndexes(scatter)) {
-            findDifference(index).ifPresent(reason -> rejectEntry(index, reason));
+            dependencies
+                    .findDifference(scatter, getEntry(index))
+                    .ifPresent(reason -> rejectEntry(index, reason));
         }
         List<BranchRun> checks = new ArrayList<>();
         for (int index : SpotChecks.chooseBranches(job, listUndecidedIndexes(scatter))) {
@@ -170,16 +174,6 @@ public final class JobCache {
     /** Removes and returns a completed branch whose hit is damaged, if any. */
     public @Nullable BranchRun pollRepairedBranch() {
         return repairedBranches.poll();
-    }
-
-    private Optional<String> findDifference(int branchIndex) {
-        CacheEntry entry = getEntry(branchIndex);
-        return entry.getSharedDataDigest() == digestSharedData(branchIndex)
-                ? entry.getDependencyDigestsList().stream()
-                        .map(differencesByDependencyDigest::get)
-                        .filter(Objects::nonNull)
-                        .findFirst()
-                : Optional.of("a shared dataset that it reads has changed");
     }
 
     /** The shared stages that the branch reads must have completed. */

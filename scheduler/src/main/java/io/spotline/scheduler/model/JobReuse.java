@@ -32,15 +32,15 @@ public final class JobReuse {
     public long originalComputeMicros;
 
     /**
-     * Whether the job waits for its {@code dependency_changes} record. Until then it reuses
-     * nothing.
+     * Whether the job waits for the {@code dependency_changes} record of its stages. Until then it
+     * reuses nothing.
      */
     public boolean isAwaitingDependencies;
 
     /** Whether the job waits for the workers to report the files that they have retained. */
     public boolean isAwaitingFiles;
 
-    /** Not empty while the check of a stage's dependencies waits for further workers. */
+    /** Not empty while a check of dependencies waits for further workers. */
     public String stallReason = "";
 
     /** Whether the commit must wait, because no {@code reuse_checked} record has been proposed. */
@@ -51,7 +51,8 @@ public final class JobReuse {
 
     JobReuse(JobSubmitted submission) {
         this.submission = submission;
-        isAwaitingDependencies = !Resumptions.listAllDependencies(submission).isEmpty();
+        isAwaitingDependencies =
+                !Resumptions.listDependencies(submission.getResumption()).isEmpty();
     }
 
     /** Fixes the reused stages. */

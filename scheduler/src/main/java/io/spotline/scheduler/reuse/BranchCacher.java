@@ -251,7 +251,15 @@ public final class BranchCacher implements JobListener {
                                                         .map(partition -> partition.objectId)
                                                         .toList()));
             }
-            if (cached.hasCompletion() || cached.hasSideOutput()) {
+            stage.results
+                    .sideOutput
+                    .sumResults()
+                    .getDependencies()
+                    .getRecordIdsList()
+                    .forEach(id -> cached.addDependencyDigests(id.getDigest()));
+            if (cached.hasCompletion()
+                    || cached.hasSideOutput()
+                    || cached.getDependencyDigestsCount() > 0) {
                 entry.addStages(cached);
             }
         }

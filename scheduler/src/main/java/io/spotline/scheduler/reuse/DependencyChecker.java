@@ -2,51 +2,62 @@ package io.spotline.scheduler.reuse;
 
 import io.spotline.plan.Resumptions;
 import io.spotline.protocol.message.DependencyChanges;
-import io.spotline.protocol.message.DependencyCheck;
-import io.spotline.protocol.message.DependencySummary;
 import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.scheduler.model.DependencyGroup;
 import io.spotline.scheduler.model.ExpectedWorkers;
 import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outages;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.WorkerState;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
- * Finds the stages of a resumed job whose recorded dependencies no worker has, before the job
- * reuses any. A check can read many files, so it asks one worker, and then twice as many for each
- * round that leaves a stage unconfirmed.
+ * Finds the recorded dependencies that no worker has which could run their stages: those of a
+ * resumed job before it reuses any stage, and those of a scatter's cache entries once its branches
+ * could start. A check can read many files, so it asks one worker, and then twice as many for each
+ * round that leaves a dependency unconfirmed.
  */
 final class DependencyChecker {
     private static final long ROUND_TIMEOUT_MICROS = 10_000_000;
 
-    /** After the first reply, further workers are asked or expected for this long. */
+    /** Once each dependency has a reply, further workers are asked or expected for this long. */
     private static final long SEARCH_TIMEOUT_MICROS = 60_000_000;
 
-    /** After the first reply, a worker whose mount blocks is awaited for this long. */
+    /** Once each dependency has a reply, a worker whose mount blocks is awaited for this long. */
     private static final long REPLY_TIMEOUT_MICROS = 300_000_000;
 
+    /** A dependency without any reply counts as changed after this long, apart from outages. */
+    private static final long FIRST_REPLY_TIMEOUT_MICROS = 1_800_000_000;
+
+    /** A crash in the job's {@code define} counts against the job only once it has tasks. */
+    private static final int MAX_LOSS_COUNT_PER_MACHINE = 3;
+
     private static final class Check {
-        final NavigableMap<Integer, DependencySummary> unconfirmedStages;
-        final NavigableMap<Integer, String> differences = new TreeMap<>();
+        final UnconfirmedDependencies dependencies;
         final Set<WorkerState> askedWorkers = new LinkedHashSet<>();
         final Set<WorkerState> awaitedWorkers = new LinkedHashSet<>();
+        final Map<String, Integer> lossCountsByMachineId = new HashMap<>();
         long lastRoundMicros;
-        long firstReplyMicros = Long.MAX_VALUE;
+        long waitStartMicros;
+        long answeredMicros = Long.MAX_VALUE;
+        boolean isProposed;
 
-        Check(JobRun job) {
-            unconfirmedStages = Resumptions.listAllDependencies(job.submission);
+        Check(UnconfirmedDependencies dependencies, long nowMicros) {
+            this.dependencies = dependencies;
+            waitStartMicros = nowMicros;
         }
     }
 
-    private final Map<JobRun, Check> checksByJob = new LinkedHashMap<>();
+    private record CheckKey(JobRun job, int scatterIndex) {}
+
+    private final Map<CheckKey, Check> checksByKey = new HashMap<>();
     private final Fleet fleet;
     private final Outages outages;
     private final ExpectedWorkers expectedWorkers;
@@ -60,48 +71,73 @@ final class DependencyChecker {
         this.outbox = outbox;
     }
 
-    void addJob(JobRun job) {
-        checksByJob.put(job, new Check(job));
+    void removeCheck(JobRun job, int scatterIndex) {
+        checksByKey.remove(new CheckKey(job, scatterIndex));
     }
 
     void removeJob(JobRun job) {
-        checksByJob.remove(job);
+        checksByKey.keySet().removeIf(key -> key.job() == job);
     }
 
     void applyReply(JobRun job, WorkerState worker, DependencyChanges reply) {
-        Check check = checksByJob.get(job);
+        Check check = checksByKey.get(new CheckKey(job, reply.getScatterIndex()));
         if (check != null && check.awaitedWorkers.remove(worker)) {
-            Map<Integer, String> differences = reply.getDifferencesByStageIndexMap();
-            check.firstReplyMicros = Math.min(check.firstReplyMicros, outbox.getNowMicros());
-            check.unconfirmedStages.keySet().retainAll(differences.keySet());
-            differences.forEach(check.differences::putIfAbsent);
-            check.differences.keySet().retainAll(check.unconfirmedStages.keySet());
+            check.dependencies.applyReply(reply);
+            if (check.dependencies.hasAllReplies()) {
+                check.answeredMicros = Math.min(check.answeredMicros, outbox.getNowMicros());
+            }
         }
     }
 
-    void advanceChecks() {
-        checksByJob.entrySet().removeIf(entry -> advanceCheck(entry.getKey(), entry.getValue()));
-    }
-
-    /** Returns whether the check has ended. */
-    private boolean advanceCheck(JobRun job, Check check) {
+    void advanceChecks(JobRun job) {
         job.reuse.stallReason = "";
-        if (job.isEnding || (!check.unconfirmedStages.isEmpty() && awaitsWorkers(job, check))) {
-            return false;
+        if (job.isEnding) {
+            return;
         }
-        outbox.proposeRecord(
-                job.id,
-                MetadataRecord.newBuilder()
-                        .setDependencyChanges(
-                                DependencyChanges.newBuilder()
-                                        .putAllDifferencesByStageIndex(check.differences)));
-        return true;
+        if (job.reuse.isAwaitingDependencies) {
+            advanceCheck(job, Resumptions.NO_SCATTER_INDEX, () -> listStageGroups(job));
+        }
+        job.cache
+                .dependencies
+                .getAwaitedGroupsByScatterIndex()
+                .forEach((scatterIndex, groups) -> advanceCheck(job, scatterIndex, () -> groups));
+    }
+
+    private static List<DependencyGroup> listStageGroups(JobRun job) {
+        return Resumptions.listDependencies(job.submission.getResumption()).entrySet().stream()
+                .map(
+                        entry ->
+                                new DependencyGroup(
+                                        List.of(job.stages.get(entry.getKey())),
+                                        Map.of(entry.getKey(), entry.getValue())))
+                .toList();
+    }
+
+    private void advanceCheck(
+            JobRun job, int scatterIndex, Supplier<List<DependencyGroup>> listGroups) {
+        Check check =
+                checksByKey.computeIfAbsent(
+                        new CheckKey(job, scatterIndex),
+                        _ ->
+                                new Check(
+                                        new UnconfirmedDependencies(
+                                                job.id, scatterIndex, listGroups.get()),
+                                        outbox.getNowMicros()));
+        if (!check.isProposed && (check.dependencies.isEmpty() || !awaitsWorkers(job, check))) {
+            check.isProposed = true;
+            outbox.proposeRecord(
+                    job.id,
+                    MetadataRecord.newBuilder()
+                            .setDependencyChanges(check.dependencies.createRecord()));
+        }
     }
 
     private boolean awaitsWorkers(JobRun job, Check check) {
-        check.awaitedWorkers.removeIf(worker -> !worker.equals(fleet.findWorker(worker.id)));
+        if (removeLostWorkers(job, check)) {
+            return false;
+        }
         long nowMicros = outbox.getNowMicros();
-        long searchMicros = Math.max(0, nowMicros - check.firstReplyMicros);
+        long searchMicros = Math.max(0, nowMicros - check.answeredMicros);
         // A job that lacks its minimum of workers loses no time by waiting.
         boolean isSearching = searchMicros < SEARCH_TIMEOUT_MICROS || outages.affectsJob(job);
         if (isSearching
@@ -109,37 +145,64 @@ final class DependencyChecker {
                         || nowMicros - check.lastRoundMicros >= ROUND_TIMEOUT_MICROS)) {
             askWorkers(job, check);
         }
-        if (check.differences.isEmpty()
-                || (!check.awaitedWorkers.isEmpty() && searchMicros < REPLY_TIMEOUT_MICROS)) {
+        if (!check.dependencies.hasAllReplies()) {
+            return awaitsFirstReply(job, check);
+        }
+        if (!check.awaitedWorkers.isEmpty() && searchMicros < REPLY_TIMEOUT_MICROS) {
             return true;
         }
         if (outages.affectsJob(job)
                 || (isSearching && expectedWorkers.isMissingWorkerSince(nowMicros))) {
-            int stageIndex = check.differences.firstKey();
-            job.reuse.stallReason =
-                    "no registered worker has the unchanged programs and files of the reused %s: %s"
-                            .formatted(
-                                    stageIndex < job.stages.getPlanStages().size()
-                                            ? job.stages.get(stageIndex)
-                                            : "cache entries",
-                                    check.differences.get(stageIndex));
+            job.reuse.stallReason = check.dependencies.describeFirstDifference();
             return true;
         }
         return false;
     }
 
+    /** Returns whether the job's {@code define} probably crashes the workers. */
+    private boolean removeLostWorkers(JobRun job, Check check) {
+        boolean isCrashing = false;
+        for (WorkerState worker : List.copyOf(check.awaitedWorkers)) {
+            if (!worker.canLoadJob(job)) {
+                // It refuses the job without a reply, and can be asked again in another JVM.
+                check.awaitedWorkers.remove(worker);
+                check.askedWorkers.remove(worker);
+            } else if (!worker.equals(fleet.findWorker(worker.id))) {
+                check.awaitedWorkers.remove(worker);
+                isCrashing |=
+                        check.lossCountsByMachineId.merge(worker.machineId, 1, Integer::sum)
+                                >= MAX_LOSS_COUNT_PER_MACHINE;
+            }
+        }
+        return isCrashing;
+    }
+
+    private boolean awaitsFirstReply(JobRun job, Check check) {
+        if (outages.affectsJob(job)
+                || fleet.getWorkers().stream().noneMatch(worker -> worker.canLoadJob(job))) {
+            check.waitStartMicros = outbox.getNowMicros();
+        } else if (check.awaitedWorkers.isEmpty()) {
+            job.reuse.stallReason = check.dependencies.describeMissingReply();
+        }
+        return outbox.getNowMicros() - check.waitStartMicros < FIRST_REPLY_TIMEOUT_MICROS;
+    }
+
+    /** Those go first that could run the most stages. */
     private void askWorkers(JobRun job, Check check) {
         List<WorkerState> workers =
                 fleet.getWorkers().stream()
-                        .filter(worker -> !check.askedWorkers.contains(worker))
+                        .filter(
+                                worker ->
+                                        !check.askedWorkers.contains(worker)
+                                                && worker.canLoadJob(job)
+                                                && check.dependencies.countGroups(worker) > 0)
+                        .sorted(
+                                Comparator.comparingLong(check.dependencies::countGroups)
+                                        .reversed())
                         .limit(check.askedWorkers.size() + 1L)
                         .toList();
         for (WorkerState worker : workers) {
-            outbox.getMessage(worker)
-                    .addDependencyChecks(
-                            DependencyCheck.newBuilder()
-                                    .setJobId(job.id)
-                                    .putAllSummariesByStageIndex(check.unconfirmedStages));
+            outbox.getMessage(worker).addDependencyChecks(check.dependencies.createRequest(worker));
             check.lastRoundMicros = outbox.getNowMicros();
         }
         check.askedWorkers.addAll(workers);

@@ -1,5 +1,6 @@
 package io.spotline.scheduler.reuse;
 
+import io.spotline.plan.Resumptions;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.DependencyChanges;
 import io.spotline.protocol.message.JobFiles;
@@ -83,7 +84,6 @@ public final class StageReuser implements JobListener {
     public void addJob(JobRun job) {
         if (job.reuse.isAwaitingDependencies) {
             job.reuse.isAwaitingFiles = true;
-            dependencies.addJob(job);
         } else {
             adoptStages(job, DependencyChanges.getDefaultInstance());
         }
@@ -97,10 +97,14 @@ public final class StageReuser implements JobListener {
     }
 
     public void applyDependencyChanges(JobRun job, DependencyChanges record) {
-        dependencies.removeJob(job);
-        adoptStages(job, record);
-        JobStart start = job.createJobStart();
-        fleet.getWorkers().forEach(worker -> outbox.getMessage(worker).addStartedJobs(start));
+        dependencies.removeCheck(job, record.getScatterIndex());
+        job.cache.dependencies.applyChanges(record);
+        if (job.reuse.isAwaitingDependencies && Resumptions.concernsStages(record)) {
+            dependencies.removeJob(job);
+            adoptStages(job, record);
+            JobStart start = job.createJobStart();
+            fleet.getWorkers().forEach(worker -> outbox.getMessage(worker).addStartedJobs(start));
+        }
     }
 
     /** Applies the results of the unchanged stages as if they were the job's own records. */
@@ -108,7 +112,6 @@ public final class StageReuser implements JobListener {
         job.reuse.applyChanges(changes);
         job.reuse.isAwaitingFiles = !job.reuse.stageIndexes.isEmpty();
         job.reuse.isUnchecked = job.reuse.isAwaitingFiles;
-        job.cache.applyChanges(changes);
         job.stages.forEach(this::adoptStage);
         if (job.reuse.isAwaitingFiles) {
             checksByJob.put(job, new Check());
@@ -192,7 +195,7 @@ public final class StageReuser implements JobListener {
 
     /** Starts the jobs whose files have been reported, and proposes the end of their checks. */
     public void advanceChecks() {
-        dependencies.advanceChecks();
+        jobsById.values().forEach(dependencies::advanceChecks);
         checksByJob.entrySet().removeIf(entry -> advanceCheck(entry.getKey(), entry.getValue()));
     }
 

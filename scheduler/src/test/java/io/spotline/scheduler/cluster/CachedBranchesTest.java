@@ -42,10 +42,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The plan is that of {@link BranchGraphs}. An earlier job has saved all of its branches. */
 class CachedBranchesTest {
     private static final int BRANCH_COUNT = 12;
+    private static final int CALL_INDEX = 2;
     private static final int STAGE_COUNT = COHORT_INDEX + 1 + 3 * BRANCH_COUNT;
 
     private ScriptedCluster cluster = new ScriptedCluster();
@@ -55,9 +57,11 @@ class CachedBranchesTest {
     private final Set<Integer> restoredStageIndexes = new HashSet<>();
     private IntPredicate isDamaged = _ -> false;
     private long branchDigest = 1;
+    private int callCoreCount = 1;
 
     @BeforeEach
     void saveAllBranches() {
+        lookup.clear();
         for (int index = 0; index < BRANCH_COUNT; index++) {
             lookup.addBranchesBuilder()
                     .setMissReason("new")
@@ -81,9 +85,14 @@ class CachedBranchesTest {
         cluster.jobOptions =
                 JobOptions.newBuilder().setCacheName("nightly").setMaxFailedBranchCount(1).build();
         cluster.graphEditor =
-                graph ->
-                        BranchGraphs.replaceStages(
-                                graph, BRANCH_COUNT, 1000, index -> "file:/input/" + index);
+                graph -> {
+                    BranchGraphs.replaceStages(
+                            graph, BRANCH_COUNT, 1000, index -> "file:/input/" + index);
+                    graph.setHasCommands(!cluster.dependencyStageIndexes.isEmpty())
+                            .getStagesBuilder(CALL_INDEX)
+                            .getCommandResourcesBuilder()
+                            .setCoreCount(callCoreCount);
+                };
         cluster.submitChain(1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
     }
 
@@ -224,6 +233,46 @@ class CachedBranchesTest {
         assertThat(report.getBranchCounts()).isEqualTo(counts);
         assertThat(report.getStages(1).getBranchCounts()).isEqualTo(counts);
         assertThat(report.getStages(1).getTaskCount()).isEqualTo(2);
+    }
+
+    private void saveBranchesWithDependencies() {
+        cluster.dependencyStageIndexes = Set.of(CALL_INDEX);
+        saveAllBranches();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a file has changed"})
+    void checksDependenciesAfterTheSharedStagesAndOnlyOnce(String difference) {
+        saveBranchesWithDependencies();
+        submitJob();
+        assertThat(cluster.listDependencyChecks(1)).isEmpty();
+
+        runUntil(() -> !cluster.listDependencyChecks(1).isEmpty());
+        assertThat(cluster.createReport().getStages(0).getFinishedTaskCount()).isEqualTo(1);
+        assertThat(cluster.leases).isEmpty();
+        cluster.answerDependencyCheck(1, difference);
+        cluster.transfersByWorkerId.clear();
+        cluster.replaceLeader();
+        cluster.addWorker(1, 2);
+        runUntil(cluster::isCommitDecided);
+
+        assertThat(computedIndexes).hasSize(difference.isEmpty() ? 1 : BRANCH_COUNT);
+    }
+
+    @Test
+    void asksOnlyAWorkerThatCouldRunTheStageOfADependency() {
+        saveBranchesWithDependencies();
+        callCoreCount = 4;
+        submitJob();
+        workerIds.add(2L);
+        cluster.addWorker(2, 4);
+
+        runUntil(() -> !cluster.listDependencyChecks(2).isEmpty());
+        cluster.answerDependencyCheck(2, "the tool has changed");
+        runUntil(cluster::isCommitDecided);
+
+        assertThat(cluster.listDependencyChecks(1)).isEmpty();
+        assertThat(computedIndexes).hasSize(BRANCH_COUNT);
     }
 
     @Test

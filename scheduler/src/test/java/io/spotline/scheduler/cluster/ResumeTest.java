@@ -5,7 +5,6 @@ import static io.spotline.scheduler.cluster.ScriptedCluster.JOB_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.Releases;
-import io.spotline.protocol.message.DependencyChanges;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobFiles;
 import io.spotline.protocol.message.JobReport;
@@ -25,7 +24,6 @@ import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,9 +106,9 @@ class ResumeTest {
         assertThat(countChecks(1)).isEqualTo(1);
         assertThat(countChecks(2)).isZero();
 
-        reportChanges(1, Map.of(0, "the tool is absent"));
+        cluster.answerDependencyCheck(1, "the tool is absent");
         assertThat(cluster.leases).isEmpty();
-        reportChanges(2, Map.of());
+        cluster.answerDependencyCheck(2, "");
         reportFiles(1, JOB_ID, 0, 1, 2);
         reportFiles(2, JOB_ID);
 
@@ -121,8 +119,8 @@ class ResumeTest {
     @Test
     void changedDependencyRerunsItsStageAlsoUnderANewLeader() {
         startJobWithDependencies();
-        reportChanges(1, Map.of(0, "the tool has changed"));
-        reportChanges(2, Map.of(0, "the tool has changed"));
+        cluster.answerDependencyCheck(1, "the tool has changed");
+        cluster.answerDependencyCheck(2, "the tool has changed");
         assertThat(listSourceLeases()).hasSize(TASK_COUNT);
 
         cluster.replaceLeader();
@@ -146,7 +144,7 @@ class ResumeTest {
         } else {
             cluster.advanceTime(11_000_000);
         }
-        reportChanges(2, Map.of());
+        cluster.answerDependencyCheck(2, "");
 
         assertThat(cluster.createReport().getStages(0).getReused()).isTrue();
     }
@@ -154,7 +152,7 @@ class ResumeTest {
     @Test
     void continuousRevocationsDoNotDelayARerunIndefinitely() {
         startJobWithDependencies();
-        reportChanges(1, Map.of(0, "the tool has changed"));
+        cluster.answerDependencyCheck(1, "the tool has changed");
 
         for (long workerId = 2; workerId < 10; workerId++) {
             cluster.removeWorker(workerId);
@@ -178,29 +176,52 @@ class ResumeTest {
         assertThat(cluster.leases).isEmpty();
     }
 
+    @Test
+    void asksOnlyAWorkerThatCouldRunTheStage() {
+        startJobWithDependencies(8);
+        cluster.advanceTime(2_000_000);
+        assertThat(countChecks(1) + countChecks(2)).isZero();
+        assertThat(cluster.createReport().getStallReason()).contains("could run the reused");
+
+        cluster.addWorker(3, 8);
+        cluster.answerDependencyCheck(3, "the tool has changed");
+
+        assertThat(countChecks(1) + countChecks(2)).isZero();
+        assertThat(cluster.createReport().getStages(0).getReuseDescription())
+                .isEqualTo("the tool has changed");
+    }
+
+    @Test
+    void rerunsAStageWhoseCheckKeepsCrashingAMachine() {
+        startJobWithDependencies();
+        cluster.removeWorker(2);
+
+        for (long workerId : List.of(1L, 11L, 21L)) {
+            cluster.removeWorker(workerId);
+            cluster.registerWorker(
+                    cluster.createRegistration(workerId + 10, 4).setMachineId("machine"));
+        }
+        cluster.removeWorker(31);
+        cluster.addWorker(4, 4);
+
+        assertThat(listSourceLeases()).isNotEmpty();
+    }
+
     private void startJobWithDependencies() {
+        startJobWithDependencies(1);
+    }
+
+    private void startJobWithDependencies(int coreCount) {
         StageResult.Builder result = createResult().toBuilder();
         result.getCompletionBuilder()
                 .getSideOutputBuilder()
                 .getDependenciesBuilder()
                 .addRecordIdsBuilder();
-        startResumedJob(Releases.CURRENT.getName(), 1, result.build());
+        startResumedJob(Releases.CURRENT.getName(), coreCount, result.build());
     }
 
     private int countChecks(long workerId) {
-        return cluster.messagesByWorkerId.get(workerId).stream()
-                .mapToInt(LeaderMessage::getDependencyChecksCount)
-                .sum();
-    }
-
-    private void reportChanges(long workerId, Map<Integer, String> differences) {
-        cluster.reportEvent(
-                workerId,
-                WorkerEvent.newBuilder()
-                        .setDependencyChanges(
-                                DependencyChanges.newBuilder()
-                                        .setJobId(JOB_ID)
-                                        .putAllDifferencesByStageIndex(differences)));
+        return cluster.listDependencyChecks(workerId).size();
     }
 
     @Test

@@ -1,10 +1,13 @@
 package io.spotline.scheduler.cluster;
 
+import io.spotline.plan.TaskStages;
 import io.spotline.protocol.message.AttemptPage;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.AttemptProgress;
 import io.spotline.protocol.message.CacheLookup;
 import io.spotline.protocol.message.CommandResources;
+import io.spotline.protocol.message.DependencyChanges;
+import io.spotline.protocol.message.DependencyCheck;
 import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
@@ -51,6 +54,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +84,10 @@ final class ScriptedCluster {
     final Map<Long, List<LeaderMessage>> messagesByWorkerId = new LinkedHashMap<>();
     boolean commitsRecords = true;
     boolean verifiesDeterminism;
+
+    /** The stages and template stages whose tasks report a dependency record. */
+    Set<Integer> dependencyStageIndexes = Set.of();
+
     boolean hasUnverifiedOperator;
 
     /** Declarations for the next submission. */
@@ -233,6 +241,12 @@ final class ScriptedCluster {
                         .setStoredBytes(partitionBytes)
                         .setComputeMicros(computeMicros)
                         .setObjectId(lease.task().getAttemptId());
+        if (!dependencyStageIndexes.isEmpty()) {
+            info.getSideOutputBuilder();
+        }
+        if (dependencyStageIndexes.contains(TaskStages.getPlanIndex(lease.task()))) {
+            info.getSideOutputBuilder().getDependenciesBuilder().addRecordIdsBuilder().setDigest(7);
+        }
         if (hasUnverifiedOperator) {
             info.setRecordCount(1).setUnverifiedOperatorIndex(0);
         }
@@ -244,6 +258,29 @@ final class ScriptedCluster {
                                         .setPartition(info));
         reportEvent(lease.workerId(), event);
         return lease;
+    }
+
+    List<DependencyCheck> listDependencyChecks(long workerId) {
+        return messagesByWorkerId.getOrDefault(workerId, List.of()).stream()
+                .flatMap(message -> message.getDependencyChecksList().stream())
+                .toList();
+    }
+
+    /** Answers the worker's last check. An empty {@code difference} confirms all of it. */
+    void answerDependencyCheck(long workerId, String difference) {
+        DependencyCheck check = listDependencyChecks(workerId).getLast();
+        DependencyChanges.Builder reply =
+                DependencyChanges.newBuilder()
+                        .setJobId(check.getJobId())
+                        .setScatterIndex(check.getScatterIndex());
+        for (int index : check.getSummariesByStageIndexMap().keySet()) {
+            if (difference.isEmpty()) {
+                reply.addConfirmedStageIndexes(index);
+            } else {
+                reply.putDifferencesByStageIndex(index, difference);
+            }
+        }
+        reportEvent(workerId, WorkerEvent.newBuilder().setDependencyChanges(reply));
     }
 
     /** Delivers {@code events} in one report, so that no scheduling pass separates them. */

@@ -12,13 +12,11 @@ import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.store.StoreClient;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +28,6 @@ public final class DependencyStore {
     private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(2);
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
-    private static final int CONCURRENT_READ_COUNT = 16;
 
     private final WorkerLoop loop;
     private final StoreClient store;
@@ -103,32 +100,9 @@ public final class DependencyStore {
 
     /** Reads the records and all files that they name. */
     DependencyChanges checkStages(DependencyCheck check) {
-        DependencyDigester digester = new DependencyDigester(job.getJarSha256());
-        DependencyChanges.Builder changes = DependencyChanges.newBuilder().setJobId(job.getJobId());
-        check.getSummariesByStageIndexMap()
-                .forEach(
-                        (stageIndex, summary) ->
-                                findDifference(summary.getRecordIdsList(), digester)
-                                        .ifPresent(
-                                                difference ->
-                                                        changes.putDifferencesByStageIndex(
-                                                                stageIndex, difference)));
-        return changes.build();
-    }
-
-    private Optional<String> findDifference(
-            List<DependencyRecordId> ids, DependencyDigester digester) {
-        return ids.stream()
-                .gather(Gatherers.mapConcurrent(CONCURRENT_READ_COUNT, this::readRecord))
-                .flatMap(
-                        record ->
-                                record
-                                        .map(digester::findDifference)
-                                        .orElse(
-                                                Optional.of(
-                                                        "the record of its dependencies is missing or damaged"))
-                                        .stream())
-                .findFirst();
+        return new DependencyComparison(
+                        new DependencyDigester(job.getJarSha256()), this::readRecord)
+                .compareRecords(check);
     }
 
     private Optional<DependencyRecord> readRecord(DependencyRecordId id) {

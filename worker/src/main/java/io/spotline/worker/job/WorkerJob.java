@@ -5,6 +5,7 @@ import io.spotline.execution.loader.LoadedJob;
 import io.spotline.format.source.SideFileSet;
 import io.spotline.plan.StageLookup;
 import io.spotline.plan.TaskStages;
+import io.spotline.protocol.message.DependencyChanges;
 import io.spotline.protocol.message.DependencyCheck;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputKind;
@@ -109,13 +110,25 @@ public final class WorkerJob {
         return dependencies;
     }
 
+    /**
+     * Loads the job first, because its {@code define} can write files that its commands use. A JVM
+     * that refuses the job sends no reply.
+     */
     public void checkDependencies(DependencyCheck check) {
-        services.getLoop()
-                .runBlocking(
-                        () -> dependencies.checkStages(check),
-                        changes ->
-                                reportEvent(
-                                        WorkerEvent.newBuilder().setDependencyChanges(changes)));
+        Consumer<DependencyChanges> sendReply =
+                reply -> reportEvent(WorkerEvent.newBuilder().setDependencyChanges(reply));
+        loadJob(
+                outcome -> {
+                    if (isEnded || !services.ownership().admitJob(check.getJobId())) {
+                        return;
+                    }
+                    if (outcome instanceof Outcome.Failed<LoadedJob>(TaskFailedException failure)) {
+                        sendReply.accept(DependencyComparison.createLoadFailure(check, failure));
+                    } else {
+                        services.getLoop()
+                                .runBlocking(() -> dependencies.checkStages(check), sendReply);
+                    }
+                });
     }
 
     public JobThreads getThreads() {
