@@ -58,7 +58,9 @@ public class RandomlyDividedJob implements LoadedJob {
     @Override
     public PartitionInfo runTask(TaskSpec task, TaskEnvironment environment)
             throws TaskFailedException {
-        Stage stage = job.getStageGraph().getStages(TaskStages.getPlanIndex(task));
+        Stage stage =
+                TaskStages.bindInputs(
+                        job.getStageGraph().getStages(TaskStages.getPlanIndex(task)), task);
         if (stage.getDivision() == DivisionKind.DIVISION_KIND_NONE) {
             return job.runTask(task, environment);
         }

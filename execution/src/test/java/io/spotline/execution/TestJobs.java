@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -65,18 +66,39 @@ public final class TestJobs {
     }
 
     /**
-     * Asserts that every partition is the same at both budgets and with divided tasks, and returns
-     * the tiny one's run.
+     * Asserts that every partition is the same at both budgets and with divided tasks, and that a
+     * branch with the job's operators has the same output. Returns the tiny budget's run.
      */
     public static Result runAtBothBudgets(Job job) throws Exception {
         Result expected = runJob(job, LARGE_BUDGET);
         Result actual = runJob(job, TINY_BUDGET);
         assertThat(actual.getDigestsAndSizes()).isEqualTo(expected.getDigestsAndSizes());
-        try (LoadedJob divided = new RandomlyDividedJob(JobLoader.loadJob(job, Map.of()), 1)) {
-            assertThat(runJob(divided, TINY_BUDGET).getDigestsAndSizes())
-                    .isEqualTo(expected.getDigestsAndSizes());
-        }
+        assertThat(runDivided(job).getDigestsAndSizes()).isEqualTo(expected.getDigestsAndSizes());
+        checkInBranch(job, expected);
         return actual;
+    }
+
+    /** A branch's sinks have other partitions, so only its own runs have the same order. */
+    private static void checkInBranch(Job job, Result expected) throws Exception {
+        Optional<Job> branchJob = BranchJobs.wrapInBranch(job);
+        if (branchJob.isEmpty()) {
+            return;
+        }
+        Result actual = runDivided(branchJob.get());
+        assertThat(sortLines(actual)).isEqualTo(sortLines(expected));
+        assertThat(actual.outputs()).isEqualTo(runJob(branchJob.get(), LARGE_BUDGET).outputs());
+    }
+
+    private static Map<String, List<String>> sortLines(Result result) {
+        Map<String, List<String>> outputs = new TreeMap<>(result.outputs());
+        outputs.replaceAll((_, lines) -> lines.stream().sorted().toList());
+        return outputs;
+    }
+
+    private static Result runDivided(Job job) throws Exception {
+        try (LoadedJob divided = new RandomlyDividedJob(JobLoader.loadJob(job, Map.of()), 1)) {
+            return runJob(divided, TINY_BUDGET);
+        }
     }
 
     public static Result runJob(Job job, Options options) throws Exception {
@@ -92,9 +114,10 @@ public final class TestJobs {
             Map<String, List<String>> outputs = new TreeMap<>();
             for (Path file : listTree(directory)) {
                 if (Files.isRegularFile(file)) {
-                    outputs.computeIfAbsent(
-                                    file.getParent().getFileName().toString(),
-                                    _ -> new ArrayList<>())
+                    Path parent = file.getParent();
+                    Path output =
+                            parent.endsWith(BranchJobs.BRANCH_NAME) ? parent.getParent() : parent;
+                    outputs.computeIfAbsent(output.getFileName().toString(), _ -> new ArrayList<>())
                             .addAll(Files.readAllLines(file));
                 }
             }

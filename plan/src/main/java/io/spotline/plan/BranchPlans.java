@@ -140,13 +140,19 @@ public final class BranchPlans {
     public BranchTask describeTask(int stageIndex) {
         int branchIndex = findBranchIndex(stageIndex);
         Branch branch = graph.getBranches(branchIndex);
-        return BranchTask.newBuilder()
-                .setBranchIndex(branchIndex)
-                .setName(branch.getName())
-                .setDigests(branch.getDigests())
-                .setShapeStageIndex(stageIndex - firstStageIndexes[branchIndex])
-                .setTemplateIndex(findTemplateIndex(stageIndex))
-                .build();
+        int shapeStageIndex = stageIndex - firstStageIndexes[branchIndex];
+        ShapeStage stage = getShape(branchIndex).getStages(shapeStageIndex);
+        BranchTask.Builder task =
+                BranchTask.newBuilder()
+                        .setBranchIndex(branchIndex)
+                        .setName(branch.getName())
+                        .setDigests(branch.getDigests())
+                        .setShapeStageIndex(shapeStageIndex)
+                        .setTemplateIndex(stage.getTemplateIndex());
+        if (stage.hasSourceIndex()) {
+            task.setSource(branch.getSources(stage.getSourceIndex()).toBuilder().clearTasks());
+        }
+        return task.build();
     }
 
     /** Returns the shared stages that a branch reads, in the order of their first readers. */

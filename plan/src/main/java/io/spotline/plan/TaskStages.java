@@ -14,10 +14,22 @@ public final class TaskStages {
                 : task.getKey().getStageIndex();
     }
 
-    /** Returns {@code stage} with the inputs that {@code task} reads. */
+    /**
+     * Returns {@code stage} with the inputs and the source that {@code task} reads. The result is
+     * never a template: it equals the leader's stage, apart from {@code Source.tasks}.
+     */
     public static Stage bindInputs(Stage stage, TaskSpec task) {
-        return task.hasBranch() || stage.hasGather()
-                ? stage.toBuilder().clearInputs().addAllInputs(task.getStageInputsList()).build()
-                : stage;
+        if (!task.hasBranch() && !stage.hasGather()) {
+            return stage;
+        }
+        Stage.Builder bound =
+                stage.toBuilder().clearInputs().addAllInputs(task.getStageInputsList());
+        if (task.hasBranch()) {
+            bound.clearIsTemplate().setIsInBranch(true);
+        }
+        if (task.getBranch().hasSource()) {
+            bound.setSource(task.getBranch().getSource());
+        }
+        return bound.build();
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.protocol.JobStates;
+import io.spotline.system.jobs.LargeGzipJob;
 import io.spotline.system.jobs.ParseNumbersJob;
 import io.spotline.testbed.store.FaultRule;
 import java.util.Map;
@@ -21,6 +22,13 @@ class DeniedAccessIT extends WorkerFaultFixture {
 
         denyRequests("GET", "input/rows");
         assertThatThrownBy(this::submitJob)
+                .hasMessageContainingAll("an input cannot be read", INPUT_URI);
+        assertThatThrownBy(
+                        () ->
+                                cluster.submitJob(
+                                        LargeGzipJob.BranchWithLookup.class,
+                                        Map.of("input", INPUT_URI, "count", "1"),
+                                        TestCluster.OUTPUT_URI))
                 .hasMessageContainingAll("an input cannot be read", INPUT_URI);
         denyRequests("PUT", "output/");
         assertThatThrownBy(this::submitJob)

@@ -115,6 +115,26 @@ class LargeGzipIT extends WorkerFaultFixture {
     }
 
     @Test
+    void dividedRangesOfABranchReadTheirLookupTableAndTheStoreOnce() throws Exception {
+        // One worker's first attempt is a divided range, so it has not cached the table.
+        cluster = new TestCluster(directory, getClass().getSimpleName(), RANGE_COUNT + 1, 1);
+        Files.createFile(getControlFile("slow"));
+        cluster.store.putBytes(INPUT_URI, input);
+        String jobId =
+                cluster.submitJob(
+                        LargeGzipJob.BranchWithLookup.class,
+                        Map.of("input", INPUT_URI, "count", String.valueOf(LINE_COUNT)),
+                        TestCluster.OUTPUT_URI);
+        cluster.awaitReport(jobId, "a range is divided", job -> job.getSplitCount() > 0);
+        Files.delete(getControlFile("slow"));
+
+        JobReport report = awaitNumbers(jobId, LINE_COUNT);
+
+        assertThat(report.getReadSourceBytes()).isBetween(1.0 * input.length, 1.1 * input.length);
+        assertThat(readJobLog(jobId)).noneMatch(line -> line.contains("failed"));
+    }
+
+    @Test
     void newWorkersAndANewLeaderContinueDespiteACorruptAccessPoint() throws Exception {
         startCluster();
         Files.createFile(getControlFile("slow"));

@@ -1,6 +1,7 @@
 package io.spotline.coordinator.submission;
 
 import io.spotline.format.source.InputSplits;
+import io.spotline.plan.GraphSources;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.StageGraph;
@@ -25,8 +26,8 @@ public final class AccessProbes {
     /** Reads one byte from each bucket, because a listing needs other permissions. */
     private static void checkInputs(ObjectStore store, StageGraph graph) throws IOException {
         Map<String, InputSplit> splitsByBucket = new TreeMap<>();
-        graph.getStagesList().stream()
-                .flatMap(stage -> stage.getSource().getTasksList().stream())
+        GraphSources.streamSources(graph)
+                .flatMap(source -> source.getTasksList().stream())
                 .flatMap(task -> task.getSplitsList().stream())
                 .filter(split -> StorageUris.isS3Uri(split.getUri()) && split.getObjectLength() > 0)
                 .forEach(

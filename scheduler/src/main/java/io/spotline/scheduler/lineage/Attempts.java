@@ -5,6 +5,7 @@ import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.AttemptPieces;
 import io.spotline.protocol.message.LeaderMessage;
+import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.SideOutput;
 import io.spotline.protocol.message.TaskSpec;
@@ -94,9 +95,6 @@ public final class Attempts {
                                         // The tasks of branches start in the order of their leases.
                                         + (stage.branch == null ? stage.getOrderRank() : 0));
         stage.inputEdges.describeInputs(task, spec);
-        if (stage.plan.hasSource()) {
-            SourceSplits.addSplits(stage.plan.getSource(), task.index, spec);
-        }
         if (task.awaitsScan() && SourceSplits.canScanAhead(stage.plan.getSource(), task.index)) {
             spec.setScansAhead(true);
             scanWaitingAttempts.add(attempt);
@@ -110,11 +108,17 @@ public final class Attempts {
         Optional.ofNullable(attempt.describeRelays()).ifPresent(spec::setRelays);
         if (attempt.isPartial() || spec.hasRunRange()) {
             spec.setRange(gap.range());
-            gap.extracts()
-                    .forEach(
-                            extract ->
-                                    spec.addExtracts(
-                                            LocationPublisher.describePieces(List.of(extract))));
+            for (Piece extract : gap.extracts()) {
+                LocationUpdate table = LocationPublisher.describePieces(List.of(extract));
+                if (stage.plan.hasSource()) {
+                    spec.setSourceExtract(table);
+                } else {
+                    spec.addExtracts(table);
+                }
+            }
+        }
+        if (stage.plan.hasSource()) {
+            SourceSplits.addSplits(stage.plan.getSource(), task.index, spec);
         }
         if (attempt.needsInputs()) {
             locations.subscribeToInputs(worker, task);

@@ -95,14 +95,14 @@ final class FetchPhase {
         }
         for (int index = 0; index < stage.getInputsCount(); index++) {
             fetches.add(
-                    index < spec.getExtractsCount() && !stage.hasSource()
+                    index < spec.getExtractsCount()
                             ? job.fetchPieces(
                                     spec.getKey(), spec.getExtracts(index), spec.getInputs(index))
                             : job.fetchInput(spec, index));
         }
-        if (stage.hasSource() && spec.getExtractsCount() > 0) {
+        if (spec.hasSourceExtract()) {
             InputRange onlyBucket = InputRange.newBuilder().setEndBucket(1).build();
-            sourceFetches.add(job.fetchPieces(spec.getKey(), spec.getExtracts(0), onlyBucket));
+            sourceFetches.add(job.fetchPieces(spec.getKey(), spec.getSourceExtract(), onlyBucket));
         }
         pendingFetchCount =
                 fetches.size()
