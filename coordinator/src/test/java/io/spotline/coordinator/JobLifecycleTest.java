@@ -102,7 +102,7 @@ class JobLifecycleTest extends SingleMemberFixture {
         group.startMember(0, Duration.ofMinutes(1), CoordinatorConfig.DEFAULT_ELECTION_TIMEOUT);
         group.waitUntilAllMembersVote();
         int paddingBytes = SizeLimits.MAX_REQUEST_BYTES - 4096;
-        int jobCount = MessageCodec.MAX_MESSAGE_BYTES / paddingBytes + 1;
+        int jobCount = MessageCodec.MAX_FRAME_BYTES / paddingBytes + 1;
         for (int index = 0; index < jobCount; index++) {
             group.submitJob(
                     group.createRequest("output-" + index)

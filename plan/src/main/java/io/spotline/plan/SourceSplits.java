@@ -33,7 +33,10 @@ public final class SourceSplits {
                         == SequentialCodec.SEQUENTIAL_CODEC_GZIP;
     }
 
-    /** Adds the splits of task {@code taskIndex}, and the objects whose headers it compares. */
+    /**
+     * Adds the splits of task {@code taskIndex}, and the objects whose headers it compares. {@code
+     * spec} must have its range, if any.
+     */
     public static void addSplits(Source source, int taskIndex, TaskSpec.Builder spec) {
         spec.addAllSplits(source.getTasks(taskIndex).getSplitsList());
         SourceTask firstTask = source.getTasks(0);
@@ -42,9 +45,12 @@ public final class SourceSplits {
         }
         spec.setFirstObject(firstTask.getFirstObject());
         String firstUri = firstTask.getFirstObject().getUri();
-        if (spec.getSplitsList().stream()
-                .anyMatch(
-                        split -> split.getStartOffset() == 0 && split.getUri().equals(firstUri))) {
+        if (spec.getRange().getFirst() == 0
+                && spec.getSplitsList().stream()
+                        .anyMatch(
+                                split ->
+                                        split.getStartOffset() == 0
+                                                && split.getUri().equals(firstUri))) {
             source.getTasksList().stream()
                     .flatMap(task -> task.getSplitsList().stream())
                     .filter(split -> split.getStartOffset() == 0 && split.getObjectLength() > 0)

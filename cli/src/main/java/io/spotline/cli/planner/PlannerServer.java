@@ -34,7 +34,7 @@ public final class PlannerServer {
     private static final String ORDER_PATH = "/proc/self/fd/4";
 
     /** The rest of a message is for the reply's envelope. */
-    private static final int MAX_REPLY_BYTES = MessageCodec.MAX_MESSAGE_BYTES - 1024;
+    private static final int MAX_REPLY_BYTES = MessageCodec.MAX_FRAME_BYTES - 1024;
 
     private static final int MAX_MESSAGE_LENGTH = 10_000;
 

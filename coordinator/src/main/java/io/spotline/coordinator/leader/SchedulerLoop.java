@@ -13,7 +13,6 @@ import io.spotline.coordinator.tenure.RecordAppender;
 import io.spotline.coordinator.tenure.RecordFeed;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.Releases;
-import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Registration;
@@ -23,7 +22,6 @@ import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.protocol.transport.Inventories;
-import io.spotline.protocol.transport.MessageCodec;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.SchedulerConfig;
@@ -176,8 +174,7 @@ final class SchedulerLoop {
             case SchedulerCommand.SendMessage(long workerId, LeaderMessage message) -> {
                 ControlConnection<LeaderMessage> connection = connectionsByWorkerId.get(workerId);
                 if (connection != null) {
-                    sendMessage(
-                            connection,
+                    connection.sendMessage(
                             encoder.encodeLocations(addResolvedPosition(workerId, message)));
                 }
             }
@@ -197,19 +194,6 @@ final class SchedulerLoop {
                         .toList());
         records.stream().filter(MetadataRecord::hasJobEnded).forEach(outputFinder::proposeEnd);
         records.stream().filter(MetadataRecord::hasCommitDecided).forEach(publisher::startDecision);
-    }
-
-    /** One job start fits in a message, but those of all jobs together may not. */
-    private void sendMessage(ControlConnection<LeaderMessage> connection, LeaderMessage message) {
-        if (message.getStartedJobsCount() == 0
-                || message.getSerializedSize() <= MessageCodec.MAX_MESSAGE_BYTES) {
-            connection.sendMessage(message);
-            return;
-        }
-        for (JobStart start : message.getStartedJobsList()) {
-            connection.sendMessage(LeaderMessage.newBuilder().addStartedJobs(start).build());
-        }
-        connection.sendMessage(message.toBuilder().clearStartedJobs().build());
     }
 
     /** Tells a worker from which records its next work derives, if that has changed. */

@@ -6,8 +6,7 @@ import com.google.protobuf.MessageLite;
 public interface ControlConnection<O extends MessageLite> {
     /**
      * Queues {@code message} after the calling thread's earlier messages; does nothing on a closed
-     * connection. A message over {@link MessageCodec#MAX_MESSAGE_BYTES} closes the connection.
-     * Heartbeats start after the first message.
+     * connection. Heartbeats start after the first message.
      */
     void sendMessage(O message);
 

@@ -5,7 +5,6 @@ import com.google.protobuf.Parser;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -161,12 +160,8 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
         }
         hasSentMessage = true;
         ticksSinceWrite = 0;
-        try {
-            channel.writeAndFlush(
-                    MessageCodec.encodeMessage(channel.alloc(), message), channel.voidPromise());
-        } catch (TooLongFrameException e) {
-            closeWithCause(e);
-        }
+        channel.writeAndFlush(
+                MessageCodec.encodeMessage(channel.alloc(), message), channel.voidPromise());
     }
 
     @Override

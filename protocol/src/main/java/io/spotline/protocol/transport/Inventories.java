@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Shortens a registration by what the new leader already knows from the replicated records. */
 public final class Inventories {
     /** Leaves room for the registration's other fields. */
-    private static final int MAX_INVENTORY_BYTES = MessageCodec.MAX_MESSAGE_BYTES - (4 << 20);
+    private static final int MAX_INVENTORY_BYTES = MessageCodec.MAX_FRAME_BYTES - (4 << 20);
 
     private Inventories() {}
 

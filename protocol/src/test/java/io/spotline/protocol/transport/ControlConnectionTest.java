@@ -95,6 +95,25 @@ class ControlConnectionTest {
     }
 
     @Test
+    void deliversAMessageAboveTheFrameLimitWholeAndInOrder() throws Exception {
+        WorkerMessage large =
+                WorkerMessage.newBuilder()
+                        .setRegistration(
+                                Registration.newBuilder()
+                                        .setPool("ab".repeat(MessageCodec.MAX_FRAME_BYTES / 2 + 1)))
+                        .build();
+        ControlTimeouts noHeartbeats =
+                new ControlTimeouts(Duration.ofMinutes(1), Duration.ofMinutes(5));
+        ControlClient.connect(transport, server.getAddress(), noHeartbeats, worker);
+
+        worker.connection.get().sendMessage(large);
+        worker.connection.get().sendMessage(REGISTRATION);
+
+        assertThat(leader.messages.take().equals(large)).isTrue();
+        assertThat(leader.messages.take()).isEqualTo(REGISTRATION);
+    }
+
+    @Test
     void distinguishesExitFromOrderlyClose() throws Exception {
         try (Transport workerTransport = new Transport(credentials, "worker", 1)) {
             ControlClient.connect(workerTransport, server.getAddress(), TIMEOUTS, worker);

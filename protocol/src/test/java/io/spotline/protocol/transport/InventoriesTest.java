@@ -34,7 +34,7 @@ class InventoriesTest {
         Registration.Builder registration = Registration.newBuilder();
         Inventories.addPartitions(registration, partitions.subList(0, keptCount), List.of());
         assertThat(registration.build().getSerializedSize())
-                .isBetween(MessageCodec.MAX_MESSAGE_BYTES / 10 * 9, MessageCodec.MAX_MESSAGE_BYTES);
+                .isBetween(MessageCodec.MAX_FRAME_BYTES / 10 * 9, MessageCodec.MAX_FRAME_BYTES);
         assertThat(Inventories.listExcessPartitions(partitions.subList(0, keptCount))).isEmpty();
     }
 

@@ -44,6 +44,27 @@ class MessageCodecTest {
         assertThat(List.copyOf(channel.inboundMessages())).isEqualTo(messages);
     }
 
+    @Property
+    void decodesMessagesAroundTheFrameLimit(@ForAll @IntRange(min = -1, max = 1) int excessBytes) {
+        int fieldHeaderBytes = 6;
+        LeaderMessage message =
+                LeaderMessage.newBuilder()
+                        .setStoreUri(
+                                "x"
+                                        .repeat(
+                                                MessageCodec.MAX_FRAME_BYTES
+                                                        + excessBytes
+                                                        - fieldHeaderBytes))
+                        .build();
+        assertThat(message.getSerializedSize())
+                .isEqualTo(MessageCodec.MAX_FRAME_BYTES + excessBytes);
+        EmbeddedChannel channel = createChannel();
+
+        channel.writeInbound(MessageCodec.encodeMessage(ByteBufAllocator.DEFAULT, message));
+
+        assertThat(List.copyOf(channel.inboundMessages()).equals(List.of(message))).isTrue();
+    }
+
     @Property(tries = 2000)
     void arbitraryFrameIsDecodedOrRejected(@ForAll @Size(max = 30) byte[] content) {
         EmbeddedChannel channel = createChannel();
@@ -57,8 +78,8 @@ class MessageCodecTest {
     }
 
     @Example
-    void refusesOversizedMessageFromItsLengthAlone() {
-        ByteBuf length = Unpooled.buffer().writeInt(MessageCodec.MAX_MESSAGE_BYTES + 1);
+    void refusesOversizedFrameFromItsLengthAlone() {
+        ByteBuf length = Unpooled.buffer().writeInt(MessageCodec.MAX_FRAME_BYTES + 1);
         assertThatThrownBy(() -> createChannel().writeInbound(length))
                 .isInstanceOf(TooLongFrameException.class);
     }
