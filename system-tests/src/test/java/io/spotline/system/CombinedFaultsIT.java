@@ -17,6 +17,7 @@ import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.storage.output.OutputReader;
 import io.spotline.system.jobs.MisbehavingJob;
+import io.spotline.system.jobs.SleepingJob;
 import io.spotline.testbed.store.FaultRule;
 import io.spotline.testbed.trace.Trace;
 import io.spotline.testbed.trace.TraceGenerator;
@@ -61,6 +62,7 @@ class CombinedFaultsIT extends WorkerFaultFixture {
             String jobId = run.submitJob(submission).getJobId();
             String crashingJobId = submitFault(MisbehavingJob.Fault.SEGMENTATION_FAULT);
             waitUntil("each burst has killed a leader", () -> countLeaderKills() == BURST_COUNT);
+            awaitFailureOfExtraWorker();
             releaseUpload();
 
             assertThat(
@@ -78,11 +80,32 @@ class CombinedFaultsIT extends WorkerFaultFixture {
             assertThat(run.getFailedStepCount()).isZero();
         }
 
-        assertThat(readWorkerLog(EXTRA_WORKER)).contains("FAILURE_KIND_WORKER");
         Path outputDirectory = directory.resolve("output");
         new OutputReader(cluster.store).downloadOutput(OUTPUT_URI, outputDirectory);
         assertThat(NightlyDigests.computeDigests(outputDirectory))
                 .isEqualTo(NightlyDigests.getExpectedDigests(new InputId(SCALE, SEED)));
+    }
+
+    /**
+     * The pipeline's input is local and its jar comes from peers, so the leader may have given the
+     * misconfigured worker no task that uses the store. Every task of a {@link SleepingJob} does.
+     */
+    private void awaitFailureOfExtraWorker() throws Exception {
+        waitUntil(
+                "the misconfigured worker has failed an attempt",
+                () -> {
+                    if (!hasExtraWorkerFailed()) {
+                        cluster.awaitState(
+                                submitSideJob(
+                                        SleepingJob.class, Map.of("count", "24", "millis", "500")),
+                                JobStates.COMPLETED);
+                    }
+                    return hasExtraWorkerFailed();
+                });
+    }
+
+    private boolean hasExtraWorkerFailed() throws Exception {
+        return readWorkerLog(EXTRA_WORKER).contains("FAILURE_KIND_WORKER");
     }
 
     private JobSubmission planNightlyPipeline() throws Exception {
