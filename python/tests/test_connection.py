@@ -3,6 +3,7 @@
 import http.server
 import io
 import json
+import multiprocessing
 import socket
 import ssl
 import threading
@@ -22,7 +23,8 @@ class ScriptedCoordinator(http.server.ThreadingHTTPServer):
     def __init__(self) -> None:
         super().__init__(("127.0.0.2", 0), ScriptedHandler)
         self.address = f"127.0.0.2:{self.server_port}"
-        self.replies: list[tuple[int, object]] = [(200, {})]
+        self.replies: list[tuple[int, object] | bytes] = [(200, {})]
+        self.client_ports: list[int] = []
         self.requests: list[tuple[str, bytes]] = []
 
     def start_serving(self) -> None:
@@ -36,7 +38,13 @@ class ScriptedHandler(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append((self.headers["Authorization"], body))
         replies = self.server.replies
-        status, message = replies.pop(0) if len(replies) > 1 else replies[0]
+        reply = replies.pop(0) if len(replies) > 1 else replies[0]
+        self.server.client_ports.append(self.client_address[1])
+        if isinstance(reply, bytes):
+            self.wfile.write(reply)
+            self.close_connection = b"\r\n\r\n" not in reply
+            return
+        status, message = reply
         self.send_response(status)
         self.end_headers()
         self.wfile.write(json.dumps(message).encode())
@@ -162,3 +170,39 @@ def test_refuses_invalid_token_without_quoting_it() -> None:
         LeaderConnection(["127.0.0.1:1"], "secret\nvalue", None, 0)
 
     assert "secret" not in str(raised.value)
+
+
+def test_repeats_request_whose_reply_ends_in_its_headers(
+    coordinators: list[ScriptedCoordinator],
+) -> None:
+    leader = coordinators[0]
+    leader.replies = [
+        b"HTTP/1.1 200 OK\r\n",
+        b"HTTP/1.1 409 Conflict\r\nContent-",
+        (200, 7),
+    ]
+
+    assert (
+        LeaderConnection([leader.address], "t", None, 60).request_bytes("PUT", "/a")
+        == b"7"
+    )
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_forked_child_opens_its_own_connection(
+    coordinators: list[ScriptedCoordinator],
+) -> None:
+    leader = coordinators[0]
+    leader.replies = [b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n7"]
+    connection = LeaderConnection([leader.address], "t", None, 60)
+
+    connection.request_bytes("PUT", "/a")
+    child = multiprocessing.get_context("fork").Process(
+        target=connection.request_bytes, args=("PUT", "/a")
+    )
+    child.start()
+    child.join()
+    connection.request_bytes("PUT", "/a")
+
+    first_port, child_port, last_port = leader.client_ports
+    assert first_port == last_port != child_port

@@ -3,11 +3,12 @@
 import contextlib
 import ipaddress
 import json
+import os
 import socket
 import time
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, NoReturn
 
 import urllib3
 
@@ -58,7 +59,7 @@ def _parse_error(response: urllib3.BaseHTTPResponse) -> dict[str, str]:
 
 
 class LeaderConnection:
-    """Thread-safe. The REST API permits the repetition of every request."""
+    """Safe for threads and forked processes. The REST API permits the repetition of every request."""
 
     def __init__(
         self,
@@ -81,10 +82,22 @@ class LeaderConnection:
         self._is_closed = False
         self._headers = {"Authorization": f"Bearer {token}"}
         self._retry_timeout_seconds = retry_timeout_seconds
-        self._pools = urllib3.PoolManager(
-            maxsize=_MAX_IDLE_CONNECTION_COUNT,
-            ca_certs=ca_file,
-            server_hostname=_NODE_NAME,
+        self._ca_file = ca_file
+        self._pools_by_pid: dict[int, urllib3.PoolManager] = {}
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("a session, and its frames and jobs, cannot be pickled")
+
+    def _get_pools(self) -> urllib3.PoolManager:
+        """Processes that shared an inherited socket would read each other's replies."""
+        pid = os.getpid()
+        return self._pools_by_pid.get(pid) or self._pools_by_pid.setdefault(
+            pid,
+            urllib3.PoolManager(
+                maxsize=_MAX_IDLE_CONNECTION_COUNT,
+                ca_certs=self._ca_file,
+                server_hostname=_NODE_NAME,
+            ),
         )
 
     def discover_coordinators(self) -> None:
@@ -185,7 +198,7 @@ class LeaderConnection:
         if body is not None and not isinstance(body, bytes):
             headers["Content-Length"] = str(body.seek(0, 2))
             body.seek(0)
-        return self._pools.request(
+        response = self._get_pools().request(
             method,
             url,
             body=body,
@@ -197,7 +210,15 @@ class LeaderConnection:
                 read=read_timeout_seconds,
             ),
         )
+        # http.client takes the end of the connection for the end of the headers.
+        if (
+            response.length_remaining is None
+            and not response.chunked
+            and not response.data
+        ):
+            raise urllib3.exceptions.ProtocolError("the reply ends inside its headers")
+        return response
 
     def close(self) -> None:
         self._is_closed = True
-        self._pools.clear()
+        self._get_pools().clear()

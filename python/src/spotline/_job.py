@@ -119,8 +119,15 @@ class JobClient:
         self.connection = connection
         self.is_cluster_temporary = is_cluster_temporary
         self._shows_progress = shows_progress
-        # Whether each of these jobs is a SELECT, whose result stays until it is deleted.
-        self._has_result_by_job_id: dict[str, bool] = {}
+        self._tracked_jobs_by_pid: dict[int, dict[str, bool]] = {}
+
+    @property
+    def _has_result_by_job_id(self) -> dict[str, bool]:
+        """Whether each job of this process is a SELECT, whose result stays until it is deleted.
+
+        A forked child must not end its parent's jobs.
+        """
+        return self._tracked_jobs_by_pid.setdefault(os.getpid(), {})
 
     def submit_job(
         self, request: dict[str, Any], options: JobOptions, *, has_result: bool = False

@@ -3,6 +3,7 @@
 import collections
 import concurrent.futures
 import contextlib
+import os
 import tempfile
 from collections.abc import Callable, Generator, Iterator
 
@@ -10,6 +11,7 @@ import pyarrow
 import pyarrow.parquet
 
 from spotline._connection import LeaderConnection
+from spotline._errors import SpotlineError
 
 _RANGE_BYTES = 4 << 20
 _CONCURRENT_RANGE_COUNT = 4
@@ -46,7 +48,41 @@ def _read_files(
             with tempfile.SpooledTemporaryFile(_MAX_BUFFER_BYTES) as buffer:
                 for _ in range(0, file_length, _RANGE_BYTES):
                     buffer.write(next(ranges))
+                if buffer.tell() != file_length:
+                    raise SpotlineError(
+                        f"a file of {path} has {buffer.tell()} bytes, expected {file_length}"
+                    )
                 yield pyarrow.parquet.ParquetFile(buffer)
+
+
+class _BatchIterator:
+    """Repeats a failure. A generator that has raised would report a normal end instead."""
+
+    def __init__(self, batches: Iterator[pyarrow.RecordBatch]) -> None:
+        self._batches = batches
+        self._failure: str | None = None
+        self._owner_pid = os.getpid()
+
+    def __iter__(self) -> "_BatchIterator":
+        return self
+
+    def __next__(self) -> pyarrow.RecordBatch:
+        # A child lacks the download threads, and shares the offset of the buffer's file.
+        if os.getpid() != self._owner_pid:
+            raise SpotlineError(
+                "a forked process cannot use its parent's reader; call to_batches in it"
+            )
+        if self._failure:
+            raise SpotlineError(
+                f"the result is incomplete after {self._failure}; run the query again"
+            )
+        try:
+            return next(self._batches)
+        except StopIteration:
+            raise
+        except BaseException as error:
+            self._failure = repr(error)
+            raise
 
 
 def open_result(
@@ -75,4 +111,4 @@ def open_result(
 
     # A generator that has started runs its `finally` block even if no batch is read.
     items = generate_schema_and_batches()
-    return pyarrow.RecordBatchReader.from_batches(next(items), items)
+    return pyarrow.RecordBatchReader.from_batches(next(items), _BatchIterator(items))

@@ -21,7 +21,7 @@ _UPLOAD_READ_TIMEOUT_SECONDS = 60
 
 
 class Session:
-    """Created by `connect`. Threads can share it."""
+    """Created by `connect`. Threads and forked processes can share it."""
 
     def __init__(self, client: JobClient, resources: contextlib.ExitStack) -> None:
         self._client = client
@@ -38,9 +38,11 @@ class Session:
     def close(self) -> None:
         """Cancels the unfinished jobs that are not detached, and stops a temporary cluster."""
         atexit.unregister(self.close)
-        # The exit of a forked child must not end its parent's jobs.
         if os.getpid() == self._owner_pid:
             self._resources.close()
+        else:
+            # A forked child ends its own jobs, and leaves the cluster to its parent.
+            self._client.release_jobs()
 
     def sql(self, text: str, /, **values: Frame | Parameter) -> Frame:
         """Returns the SELECT in `text`, which any CREATE VIEW statements may precede.
