@@ -45,14 +45,16 @@ public enum ResultFormat {
                 new StringBuilder(
                         this == CSV && hasHeader ? Formats.formatCsvRow(names, ",") + "\n" : "");
         for (List<JsonElement> row : rows) {
-            text.append(
-                            this == CSV
-                                    ? Formats.formatCsvRow(
-                                            row.stream().map(ResultFormat::getText).toList(), ",")
-                                    : formatObject(names, row))
-                    .append('\n');
+            text.append(this == CSV ? formatCsvRow(row) : formatObject(names, row)).append('\n');
         }
         return text.toString();
+    }
+
+    /** As in PostgreSQL, a lone null is a blank line, so that it differs from the empty string. */
+    private static String formatCsvRow(List<JsonElement> row) {
+        return row.size() == 1 && row.getFirst().isJsonNull()
+                ? ""
+                : Formats.formatCsvRow(row.stream().map(ResultFormat::getText).toList(), ",");
     }
 
     private static String formatObject(List<String> names, List<JsonElement> row) {

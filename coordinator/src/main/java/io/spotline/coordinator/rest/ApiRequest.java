@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -160,13 +162,23 @@ final class ApiRequest {
     }
 
     private String readBody() throws IOException {
-        return new String(openBody(SizeLimits.MAX_REQUEST_BYTES).readAllBytes(), UTF_8);
+        byte[] body = openBody(SizeLimits.MAX_REQUEST_BYTES).readAllBytes();
+        try {
+            return UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
+        } catch (CharacterCodingException _) {
+            throw ErrorCode.INVALID_REQUEST.createException("the body is not valid UTF-8");
+        }
     }
 
     private static <B extends Message.Builder> B parseJson(
             String body, JsonFormat.Parser parser, B builder) throws RequestRefusedException {
         try {
             parser.merge(body, builder);
+            Message message = builder.build();
+            // The binary encoding replaces an unpaired surrogate, which JSON can escape.
+            if (!message.equals(message.getParserForType().parseFrom(message.toByteString()))) {
+                throw new InvalidProtocolBufferException("a string has an unpaired surrogate");
+            }
             return builder;
         } catch (InvalidProtocolBufferException e) {
             throw ErrorCode.INVALID_REQUEST.createException(
