@@ -95,3 +95,5 @@ A module that sent code refers to, or names in an import statement, is sent whol
 | `sys.modules[name] = None` | `except ImportError` hides it, and `dataclasses` fails on that entry. |
 
 The names of the program's modules are part of the function's bytes, so importing a further one runs the stage again.
+
+That design failed again, and 0.6.0 [sends files](bugs/sent-modules-behave-differently.md) and preloads no import.

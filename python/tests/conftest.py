@@ -1,9 +1,13 @@
+import os
 from collections.abc import Iterator
 
 import pytest
 
 import spotline
 from support import LAUNCHER, WORKER_OPTIONS, RemoteCluster, start_remote_cluster
+
+# The workers would inherit it, which hides a missing flush.
+os.environ.pop("PYTHONUNBUFFERED", None)
 
 
 @pytest.fixture(scope="session")

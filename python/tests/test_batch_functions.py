@@ -1,9 +1,12 @@
+import ctypes
 import datetime
 import decimal
 import importlib
 import os
+import signal
 import subprocess
 import sys
+import tempfile
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -112,7 +115,7 @@ def test_import_inside_a_function_returns_the_sent_module(
     ) == [7, 100]
 
 
-def test_computed_import_returns_the_sent_module_or_fails(
+def test_computed_import_returns_the_sent_module(
     session: spotline.Session, settings: Any, tmp_path: Path
 ) -> None:
     get_factor = settings.get_factor
@@ -126,8 +129,7 @@ def test_computed_import_returns_the_sent_module_or_fails(
 
     frame = create_numbers(session)
     assert list_numbers(frame, compare_modules, side_files=tmp_path / "*.py") == [1]
-    with pytest.raises(spotline.JobError, match="score_settings would load a second"):
-        list_numbers(frame, assign_factor, side_files=tmp_path / "*.py")
+    assert list_numbers(frame, assign_factor, side_files=tmp_path / "*.py") == [7]
 
 
 @pytest.mark.parametrize("package", ["regular_package", "namespace_package"])
@@ -314,3 +316,58 @@ def test_invalid_arguments_are_refused_before_submission(
         frame.map_batches(
             double_values, schema=pyarrow.schema({"t": pyarrow.time64("us")})
         )
+
+
+def test_batch_sees_no_file_that_another_has_overwritten(
+    session: spotline.Session,
+) -> None:
+    class NamedFileReader:
+        def __init__(self) -> None:
+            self.write_number("1")
+
+        def write_number(self, text: str) -> None:
+            Path("number").write_text(text)
+            os.utime("number", (0, 0))
+
+        def __call__(self, _: pyarrow.RecordBatch) -> dict[str, Any]:
+            number = int(Path("number").read_text())
+            self.write_number("2")
+            return {"n": [number]}
+
+    class UnlinkedFileReader:
+        def __init__(self) -> None:
+            self.descriptor, path = tempfile.mkstemp(dir=".")
+            os.unlink(path)
+            os.write(self.descriptor, b"1")
+
+        def __call__(self, _: pyarrow.RecordBatch) -> dict[str, Any]:
+            number = int(os.pread(self.descriptor, 1, 0))
+            os.pwrite(self.descriptor, b"2", 0)
+            return {"n": [number]}
+
+    # The batches outnumber the slots, so an interpreter gets several.
+    for function in (NamedFileReader, UnlinkedFileReader):
+        assert (
+            list_numbers(create_numbers(session, 5), function, batch_rows=1) == [1] * 5
+        )
+
+
+def test_constructor_can_ignore_child_signals(session: spotline.Session) -> None:
+    class Model:
+        def __init__(self) -> None:
+            signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+
+        def __call__(self, _: pyarrow.RecordBatch) -> dict[str, Any]:
+            return {"n": [int(signal.getsignal(signal.SIGCHLD) == signal.SIG_IGN)]}
+
+    assert list_numbers(create_numbers(session, 2), Model, batch_rows=1) == [1, 1]
+
+
+def test_buffered_prints_reach_the_log(session: spotline.Session) -> None:
+    def print_lines(_: pyarrow.RecordBatch) -> None:
+        ctypes.CDLL(None).puts(b"native line")
+        print("original line", file=sys.__stdout__)
+        raise ValueError
+
+    with pytest.raises(spotline.JobError, match="(?s)native line.*original line"):
+        list_numbers(create_numbers(session), print_lines)

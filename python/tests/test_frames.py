@@ -2,6 +2,7 @@ import datetime
 import decimal
 import math
 from pathlib import Path
+from typing import Any
 
 import numpy
 import pandas
@@ -11,6 +12,7 @@ import pyarrow.parquet
 import pytest
 
 import spotline
+from spotline._connection import LeaderConnection
 
 UTC_TIME = datetime.datetime(2026, 3, 1, 12, 30, 1, 123456, datetime.UTC)
 ALL_TYPES = pyarrow.table(
@@ -165,3 +167,40 @@ def test_refuses_unsupported_value(session: spotline.Session) -> None:
     # The server would replace a lone surrogate with a question mark.
     with pytest.raises(UnicodeEncodeError):
         session.sql("SELECT $text", text="\ud800").to_arrow()
+
+
+def test_decimal_parameter_is_no_integer(session: spotline.Session) -> None:
+    table = session.sql(
+        "SELECT 5 / $rate AS quotient", rate=decimal.Decimal(2)
+    ).to_arrow()
+
+    assert table["quotient"].to_pylist() == [2.5]
+
+
+def test_refuses_parameter_with_nanoseconds(session: spotline.Session) -> None:
+    with pytest.raises(ValueError, match="does not fit a TIMESTAMP"):
+        session.sql("SELECT $time", time=pandas.Timestamp(1))
+
+
+def test_reader_repeats_its_failure(
+    session: spotline.Session, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    request_bytes = LeaderConnection.request_bytes
+
+    def fail_second_file(
+        connection: LeaderConnection,
+        method: str,
+        path: str,
+        *arguments: Any,
+        **options: Any,
+    ) -> bytes:
+        if "/result/1?" in path:
+            raise spotline.ClusterUnavailableError("outage")
+        return request_bytes(connection, method, path, *arguments, **options)
+
+    monkeypatch.setattr(LeaderConnection, "request_bytes", fail_second_file)
+    reader = session.sql("SELECT * FROM generate_series(1, 10)").to_batches()
+
+    for _ in range(2):
+        with pytest.raises(spotline.SpotlineError, match="outage"):
+            reader.read_all()

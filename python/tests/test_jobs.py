@@ -1,6 +1,7 @@
 """Jar jobs, cleanup and failover, on a cluster that outlives each session."""
 
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -228,3 +229,44 @@ def test_reports_invalid_use(
         remote_session.read_parquet("relative.parquet").to_arrow()
     with pytest.raises(TypeError, match="unknown job options: prority"):
         remote_session.sql("SELECT 1").write_parquet(tmp_path / "out", prority=1)  # type: ignore[call-arg]
+
+
+def test_forked_child_ends_only_its_own_jobs(cluster: RemoteCluster) -> None:
+    program = """
+import os, sys, spotline
+with spotline.connect(sys.argv[1], credentials=sys.argv[2]) as session:
+    reader = session.sql("SELECT * FROM generate_series(1, 100)").to_batches()
+    if (pid := os.fork()) == 0:
+        print(session.sql("SELECT 7 AS n").to_arrow()["n"][0])
+        try:
+            reader.read_all()
+        except spotline.SpotlineError as error:
+            print(error)
+        sys.exit()
+    os.waitpid(pid, 0)
+    print(reader.read_all().num_rows)
+"""
+    output = subprocess.check_output(
+        [sys.executable, "-c", program, cluster.url, cluster.credentials],
+        env=os.environ | {"PYTHONPATH": str(REPOSITORY / "python/src")},
+        text=True,
+        timeout=120,
+    )
+
+    assert re.fullmatch("7\na forked process cannot use .*\n100\n", output)
+
+
+@pytest.mark.parametrize(
+    ("key", "message"),
+    [(b"caf\xe9", "not valid UTF-8"), (rb"caf\udce9", "unpaired surrogate")],
+)
+def test_api_refuses_invalid_unicode(
+    cluster: RemoteCluster, key: bytes, message: str
+) -> None:
+    token = (cluster.credentials / "api-token").read_text().strip()
+    body = b'{"idempotency_key": "%s", "sql": {"text": "SELECT 1"}}' % key
+
+    with pytest.raises(spotline.RequestError, match=message):
+        LeaderConnection(cluster.addresses, token, None, 60).request_bytes(
+            "POST", "/v1/jobs", body
+        )

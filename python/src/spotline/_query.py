@@ -6,6 +6,7 @@ import decimal
 import graphlib
 import numbers
 import os
+import re
 from collections.abc import Mapping
 from typing import Any, SupportsFloat, TypeAlias
 
@@ -28,10 +29,19 @@ def _encode_parameter(name: str, value: object) -> tuple[str, str]:
         case numbers.Integral():
             return str(int(value)), "NUMERIC"
         case decimal.Decimal():
-            return format(value, "f"), "NUMERIC"
+            text = format(value, "f")
+            # Without a fraction, a number of up to 64 bits is an integer, whose division truncates.
+            if re.fullmatch(r"-?\d{1,19}", text):
+                text += ".0"
+            return text, "NUMERIC"
         case numbers.Real():
             return repr(float(value)), "DOUBLE"
         case datetime.datetime():
+            # A pandas.Timestamp has nanoseconds.
+            if getattr(value, "nanosecond", 0):
+                raise ValueError(
+                    f"{name}={value!r} does not fit a TIMESTAMP, which has microseconds"
+                )
             if value.utcoffset() is not None:
                 value = value.astimezone(datetime.UTC).replace(tzinfo=None)
             return value.isoformat(" ", "microseconds"), "TIMESTAMP"

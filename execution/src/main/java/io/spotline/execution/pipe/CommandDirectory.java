@@ -223,10 +223,19 @@ final class CommandDirectory implements Closeable {
                     }
 
                     @Override
-                    public FileVisitResult visitFile(Path path, BasicFileAttributes file) {
-                        versions.put(
-                                path,
-                                List.of(file.fileKey(), file.size(), file.lastModifiedTime()));
+                    public FileVisitResult visitFile(Path path, BasicFileAttributes unused)
+                            throws IOException {
+                        Map<String, Object> version =
+                                new HashMap<>(
+                                        Files.readAttributes(
+                                                path,
+                                                "unix:fileKey,size,lastModifiedTime,ctime,nlink",
+                                                LinkOption.NOFOLLOW_LINKS));
+                        // A side file's ctime changes whenever another directory links it.
+                        if (!Objects.equals(version.remove("nlink"), 1)) {
+                            version.remove("ctime");
+                        }
+                        versions.put(path, version);
                         return FileVisitResult.CONTINUE;
                     }
                 };

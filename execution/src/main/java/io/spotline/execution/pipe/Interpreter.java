@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Interpreter implements BatchReader.Source, Closeable {
     private static final String RUNNER_NAME = "spotline_runner.py";
+    private static final List<String> SCRIPT_NAMES = List.of(RUNNER_NAME, "spotline_results.py");
     private static final long BATCH_MARKER = 1;
     private static final int STATUS_BYTES = 16;
     private static final int STATUS_MARKER = 0x544f5053;
@@ -122,9 +123,11 @@ final class Interpreter implements BatchReader.Source, Closeable {
     }
 
     private void startProcess() throws IOException {
-        try (InputStream runner =
-                Objects.requireNonNull(Interpreter.class.getResourceAsStream(RUNNER_NAME))) {
-            Files.copy(runner, directory.getWorkingDirectory().resolve(RUNNER_NAME));
+        for (String name : SCRIPT_NAMES) {
+            try (InputStream script =
+                    Objects.requireNonNull(Interpreter.class.getResourceAsStream(name))) {
+                Files.copy(script, directory.getWorkingDirectory().resolve(name));
+            }
         }
         BatchFunction<?, ?> function = key.function;
         Command command = function.getCommand();

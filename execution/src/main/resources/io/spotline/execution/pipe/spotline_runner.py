@@ -15,11 +15,11 @@ from __future__ import annotations
 
 import base64
 import contextlib
-import dis
 import fcntl
 import gc
 import importlib
 import inspect
+import io
 import os
 import pathlib
 import random
@@ -30,14 +30,16 @@ import sys
 import termios
 import time
 import traceback
-import types
 import warnings
-from collections.abc import Iterable, Iterator, Mapping
+import zipfile
+from collections.abc import Iterable
 from typing import Any, NoReturn
 
 MIN_PYTHON_VERSION = (3, 10)
 PICKLE_PREFIX = "cloudpickle/"
+PROGRAM_DIRECTORY = ".spotline_program"
 NUMBER_BYTES = 8
+LOAD_SEED = 0
 
 # A marker, whether a signal can have shortened the result, whether the process accepts another
 # batch, and the CPU seconds so far.
@@ -56,6 +58,7 @@ LOG_TIMEOUT_SECONDS = 1
 BACKGROUND_THREAD_PREFIXES = ("jemalloc", "polars-ooc")
 
 pa: Any
+is_function_child = False
 
 
 class UsageError(Exception):
@@ -66,6 +69,8 @@ def restart_with_variables(core_count: str) -> None:
     """Python and its libraries read these at their start, and an image inherits no variable."""
     variables = {
         "PYTHONHASHSEED": "0",
+        # A batch ends without flushing the buffers of Python or C.
+        "PYTHONUNBUFFERED": "1",
         "OMP_NUM_THREADS": core_count,
         "OPENBLAS_NUM_THREADS": core_count,
         "MKL_NUM_THREADS": core_count,
@@ -103,30 +108,23 @@ def read_frame(descriptor: int) -> memoryview:
     return read_bytes(descriptor, read_number(descriptor))
 
 
-class SecondCopyGuard:
-    """An import finder that refuses the source of a module whose state is in the client."""
-
-    def __init__(self, module_names: Iterable[str]) -> None:
-        self.module_names = set(module_names)
-
-    def find_spec(self, name: str, path: Any, target: Any = None) -> None:
-        # Without a source, the import raises ModuleNotFoundError, which libraries expect.
-        if name in self.module_names and any(
-            finder.find_spec(name, path, target)
-            for finder in sys.meta_path
-            if finder is not self
-        ):
-            raise UsageError(
-                f"importing {name} would load a second copy of a module that the submitting"
-                f" program has imported; add `import {name}` inside the batch function, so that"
-                " the program's module is sent"
-            )
+def seed_generators(seed: int) -> None:
+    random.seed(seed)
+    if "numpy.random" in sys.modules:
+        sys.modules["numpy.random"].seed(divmod(seed, 1 << 32))
 
 
-def register_modules(modules: Mapping[str, types.ModuleType | None]) -> None:
-    """A serialized function calls this with its program's modules, None for those not sent."""
-    sys.modules.update({name: module for name, module in modules.items() if module})
-    sys.meta_path.insert(0, SecondCopyGuard(modules))
+def load_archive(content: bytes) -> Any:
+    """The Python package sends the program's modules with the code that loads them."""
+    if not content.startswith(b"PK"):
+        raise UsageError(
+            "the function was serialized by an earlier release of the Python package; upgrade the"
+            " package, and run the program again"
+        )
+    with zipfile.ZipFile(io.BytesIO(content)) as archive:
+        archive.extractall(PROGRAM_DIRECTORY)
+    sys.path.insert(0, os.path.abspath(PROGRAM_DIRECTORY))
+    return importlib.import_module("spotline_program.loading").load_function()
 
 
 def load_function(definition: str) -> Any:
@@ -140,53 +138,13 @@ def load_function(definition: str) -> Any:
                 f" worker is Python {own_version}; choose an interpreter of version {version}"
                 " with the option python or environment"
             )
-        function = importlib.import_module("cloudpickle").loads(
-            base64.b64decode(content)
-        )
+        function = load_archive(base64.b64decode(content))
     else:
         module_name, name = definition.split(":")
         function = importlib.import_module(module_name)
         for attribute in name.split("."):
             function = getattr(function, attribute)
     return function() if inspect.isclass(function) else function
-
-
-def list_imports(code: types.CodeType) -> Iterator[tuple[str, tuple[str, ...]]]:
-    """Yields the module and the names of each absolute import statement."""
-    # An import follows its level and its names.
-    arguments: list[Any] = [None, None]
-    for instruction in dis.get_instructions(code):
-        if instruction.opname == "IMPORT_NAME" and arguments[0] == 0:
-            yield instruction.argval, arguments[1] or ()
-        elif instruction.opname != "EXTENDED_ARG":
-            arguments = [arguments[1], instruction.argval]
-    for constant in code.co_consts:
-        if isinstance(constant, types.CodeType):
-            yield from list_imports(constant)
-
-
-def preload_modules(existing_functions: set[Any]) -> None:
-    """Imports what each batch would otherwise import again. It depends only on the function."""
-    library_globals = {
-        id(vars(module))
-        for module in list(sys.modules.values())
-        if type(module) is types.ModuleType
-        and not str(vars(module).get("__file__")).startswith(os.getcwd() + os.sep)
-    }
-    imports = {
-        statement
-        for function in list_functions() - existing_functions
-        if id(function.__globals__) not in library_globals
-        for statement in list_imports(function.__code__)
-    }
-    for module_name, names in [("numpy.random", ()), *sorted(imports)]:
-        # The function reports the error if it executes the statement.
-        with contextlib.suppress(Exception):
-            __import__(module_name, fromlist=names)
-
-
-def list_functions() -> set[Any]:
-    return {value for value in gc.get_objects() if type(value) is types.FunctionType}
 
 
 def list_threads() -> set[str]:
@@ -208,101 +166,13 @@ def list_file_offsets() -> dict[int, int]:
     return offsets
 
 
-def is_convertible(actual: Any, expected: Any) -> bool:
-    """Returns whether `actual` has a cast to `expected` that keeps each value or fails."""
-    kinds = pa.types
-    if actual == expected or kinds.is_null(actual):
-        return True
-    if kinds.is_dictionary(actual):
-        return is_convertible(actual.value_type, expected)
-    if kinds.is_list(expected):
-        return hasattr(actual, "value_type") and is_convertible(
-            actual.value_type, expected.value_type
-        )
-    if kinds.is_struct(expected):
-        return (
-            kinds.is_struct(actual)
-            and [field.name for field in actual] == [field.name for field in expected]
-            and all(
-                is_convertible(a.type, b.type)
-                for a, b in zip(actual, expected, strict=True)
-            )
-        )
-    if kinds.is_string(expected) or kinds.is_binary(expected):
-        return str(expected) in str(actual) and actual.num_fields == 0
-    if kinds.is_floating(expected) and kinds.is_integer(actual):
-        return True
-    if kinds.is_float64(expected):
-        return bool(kinds.is_floating(actual))
-    return any(
-        is_kind(actual) and is_kind(expected)
-        for is_kind in (
-            kinds.is_integer,
-            kinds.is_decimal,
-            kinds.is_timestamp,
-            kinds.is_date,
-        )
-    )
-
-
-def convert_table(table: Any, schema: Any) -> Any:
-    def describe_mismatch() -> str:
-        actual, expected = (
-            ", ".join(f"{field.name}: {field.type}" for field in fields)
-            for fields in (table.schema, schema)
-        )
-        return f"the function returned the schema ({actual}), expected ({expected})"
-
-    if sorted(table.schema.names) != sorted(schema.names):
-        raise UsageError(describe_mismatch())
-    columns = []
-    for field in schema:
-        column = table.column(field.name)
-        if column.type != field.type:
-            if len(column) > 0 and not is_convertible(column.type, field.type):
-                raise UsageError(
-                    f'{describe_mismatch()}; column "{field.name}" differs'
-                )
-            try:
-                if pa.types.is_dictionary(column.type):
-                    # pyarrow cannot decode every value type, such as the string_view of Polars.
-                    column = column.cast(pa.dictionary(pa.int64(), field.type))
-                column = (
-                    column.cast(field.type) if len(column) else pa.array([], field.type)
-                )
-            except pa.ArrowException as error:
-                raise UsageError(
-                    f'column "{field.name}" of the result does not fit {field.type}: {error}'
-                ) from None
-        columns.append(column)
-    return pa.Table.from_arrays(columns, schema=schema)
-
-
-def list_tables(result: Any) -> Iterator[Any]:
-    pandas = sys.modules.get("pandas")
-    if isinstance(result, pa.RecordBatch):
-        yield pa.Table.from_batches([result])
-    elif pandas is not None and isinstance(result, pandas.DataFrame):
-        yield pa.Table.from_pandas(result, preserve_index=False)
-    elif isinstance(result, Mapping):
-        for name, column in result.items():
-            # pyarrow would make a row of each character, byte or key.
-            if isinstance(column, (str, bytes, bytearray, Mapping)):
-                raise UsageError(
-                    f'column "{name}" of the result is one {type(column).__name__}, expected a'
-                    " list or an array; convert rows with pyarrow.Table.from_pylist"
-                )
-        yield pa.table(dict(result))
-    elif hasattr(result, "__arrow_c_stream__") and hasattr(result, "schema"):
-        yield result if isinstance(result, pa.Table) else pa.table(result)
-    elif isinstance(result, Iterable) and not isinstance(result, (str, bytes)):
-        for item in result:
-            yield from list_tables(item)
-    else:
-        raise UsageError(
-            f"the function returned a value of type {type(result).__name__}; return a"
-            " pyarrow.RecordBatch or Table, a dict of columns, a DataFrame, or an iterable of those"
-        )
+def list_unlinked_files(descriptors: Iterable[int]) -> dict[int, tuple[int, int]]:
+    """Returns the size and time of each open file that no listing of a directory shows."""
+    return {
+        descriptor: (status.st_size, status.st_mtime_ns)
+        for descriptor in descriptors
+        if (status := os.fstat(descriptor)).st_nlink == 0
+    }
 
 
 class Runner:
@@ -323,16 +193,47 @@ class Runner:
         # This starts pyarrow's threads, which are prepared for a fork.
         pa.set_io_thread_count(1)
         importlib.import_module("pyarrow.csv").read_csv(pa.py_buffer(b"value\n0\n"))
+        self.results = importlib.import_module("spotline_results")
+        with contextlib.suppress(ImportError):
+            importlib.import_module("numpy.random")
         existing_threads = list_threads()
-        existing_functions = list_functions()
+        self.is_forking_batch = False
+        self.child_handler: Any = None
+        os.register_at_fork(after_in_child=self.detach_child)
+        seed_generators(LOAD_SEED)
         self.function = load_function(definition)
-        preload_modules(existing_functions)
         self.can_fork = list_threads() <= existing_threads
         # A file that a batch leaves behind costs a new interpreter.
         sys.dont_write_bytecode = True
         self.file_offsets = list_file_offsets()
+        for descriptor in list_unlinked_files(self.file_offsets):
+            # A write then changes the time, however coarse the file system's clock is.
+            os.utime(descriptor, (0, 0))
+        self.unlinked_files = list_unlinked_files(self.file_offsets)
         # A collection in a child would copy the pages of all objects.
         gc.freeze()
+
+    def detach_child(self) -> None:
+        """A process that the function forks must not use the worker's pipes as it unwinds."""
+        global is_function_child
+        is_function_child = not self.is_forking_batch
+        self.is_forking_batch = False
+        if is_function_child:
+            with open(os.devnull, "r+b") as null_file:
+                for descriptor in (self.input, self.output):
+                    os.dup2(null_file.fileno(), descriptor, inheritable=False)
+
+    def fork_batch(self) -> int:
+        # If the load has ignored or handled SIGCHLD, this process would miss the child's status.
+        handler = signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        self.child_handler = self.child_handler or handler
+        self.is_forking_batch = True
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore", DeprecationWarning)
+            pid = os.fork()
+        if pid == 0 and self.child_handler:
+            signal.signal(signal.SIGCHLD, self.child_handler)
+        return pid
 
     def write_status(self, exit_status: int, accepts_batch: bool) -> None:
         cpu_seconds = sum(os.times()[:4])
@@ -354,9 +255,7 @@ class Runner:
             self.write_status(self.run_batch(is_first=False), accepts_batch=False)
         is_first = True
         while self.can_fork:
-            with warnings.catch_warnings():
-                warnings.simplefilter("ignore", DeprecationWarning)
-                pid = os.fork()
+            pid = self.fork_batch()
             if pid == 0:
                 os._exit(self.run_batch(is_first))
             status = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
@@ -365,7 +264,11 @@ class Runner:
             is_first = False
             for descriptor, offset in self.file_offsets.items():
                 os.lseek(descriptor, offset, os.SEEK_SET)
-            self.write_status(status, accepts_batch=True)
+            self.write_status(
+                status,
+                accepts_batch=list_unlinked_files(self.file_offsets)
+                == self.unlinked_files,
+            )
 
     def read_batch(self) -> Any:
         parts = []
@@ -378,21 +281,21 @@ class Runner:
     def run_batch(self, is_first: bool) -> int:
         """Returns the exit status of a child."""
         batch = self.read_batch()
-        seed = read_number(self.input)
-        random.seed(seed)
-        if "numpy.random" in sys.modules:
-            sys.modules["numpy.random"].seed(divmod(seed, 1 << 32))
+        seed_generators(read_number(self.input))
         module_count = len(sys.modules)
         with (
             open(self.output, "wb", closefd=False) as sink,
             pa.ipc.new_stream(sink, self.result_schema) as writer,
         ):
-            for result in list_tables(self.function(batch)):
-                table = convert_table(result, self.result_schema)
+            for table in self.results.list_tables(
+                self.function(batch), self.result_schema
+            ):
                 message_count = 1 + table.nbytes // RESULT_MESSAGE_BYTES
                 writer.write_table(
                     table, max_chunksize=1 + table.num_rows // message_count
                 )
+        if is_function_child:
+            sys.exit()
         if is_first:
             report_imports(list(sys.modules)[module_count:])
         sys.stderr.flush()
@@ -420,7 +323,7 @@ def report_imports(module_names: list[str]) -> None:
     if len(module_names) >= MIN_REPORTED_IMPORT_COUNT:
         print(
             f"Each batch imports {len(module_names)} modules again, such as {module_names[0]};"
-            " import them in the function's own code, or in the constructor of a class"
+            " import them at the top of a module, or in the constructor of a class"
         )
 
 
@@ -436,7 +339,10 @@ def exit_like_child(status: int) -> NoReturn:
 
 
 def report_failure(error: BaseException) -> None:
-    if isinstance(error, UsageError):
+    results = sys.modules.get("spotline_results")
+    if isinstance(error, UsageError) or (
+        results and isinstance(error, results.ResultError)
+    ):
         print(error, file=sys.stderr)
         return
     entry = error.__traceback__
@@ -459,6 +365,12 @@ def run_interpreter() -> None:
         restart_with_variables(sys.argv[1])
         Runner().serve_batches()
     except BaseException as error:  # noqa: BLE001
+        if (
+            is_function_child
+            and isinstance(error, SystemExit)
+            and isinstance(error.code or 0, int)
+        ):
+            os._exit(int(error.code or 0))
         report_failure(error)
     finally:
         sys.stderr.flush()

@@ -1,0 +1,406 @@
+"""Whole programs, whose batch functions must compute on a worker what they compute locally."""
+
+import os
+import shutil
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import cloudpickle
+import pytest
+
+from support import REPOSITORY, RemoteCluster
+
+PRELUDE = """\
+import hashlib, os, sys
+import spotline
+from spotline._batch_functions import create_batch_query
+
+def run_remotely(evaluate, row_count=1, **options):
+    def describe_value(batch):
+        return {"value": [repr(evaluate())]}
+    return run_batches(describe_value, row_count, **options)
+
+def run_batches(function, row_count, **options):
+    with spotline.connect(sys.argv[1], credentials=sys.argv[2]) as session:
+        rows = session.sql("SELECT * FROM generate_series(1, $count)", count=row_count)
+        frame = rows.map_batches(function, schema={"value": "string"}, batch_rows=1, **options)
+        return frame.to_arrow()["value"].to_pylist()
+
+def compare_results(evaluate, **options):
+    (actual,) = run_remotely(evaluate, **options)
+    expected = repr(evaluate())
+    assert actual == expected, f"\\n{actual}\\n{expected}"
+
+def expect_failure(evaluate, text, **options):
+    try:
+        actual = run_remotely(evaluate, **options)
+    except spotline.JobError as error:
+        actual = str(error)
+    assert text in actual, actual
+
+def print_identity(function):
+    query = create_batch_query("SELECT 1", function, {"n": "int64"})
+    print(hashlib.sha256(repr(query).encode()).hexdigest())
+
+"""
+
+IDIOMS = """
+import dataclasses, decimal, enum, functools, threading, typing
+
+class Rule:
+    names = []
+    def __init_subclass__(cls): Rule.names.append(cls.__name__)
+class TooShort(Rule): pass
+class TooLong(Rule): pass
+
+decimal.getcontext().rounding = decimal.ROUND_HALF_UP
+LIMIT_chrX = 30
+LOCK = threading.Lock()
+THREAD_STATE = threading.local()
+THREAD_STATE.count = 1
+ABSENT = object()
+T = typing.TypeVar("T")
+
+def create_accumulator():
+    total = 0
+    def add_value(value):
+        nonlocal total
+        total += value
+    return add_value, lambda: total
+add_value, get_total = create_accumulator()
+
+class Sex(enum.Enum):
+    MALE = 1
+    FEMALE = 2
+    F = 2
+    def __init__(self, code): self.label = f"sex {code}"
+
+class Base(str, enum.Enum):
+    def __new__(cls, code, letter):
+        member = str.__new__(cls, letter)
+        member._value_ = code
+        return member
+    ADENINE = 1, "A"
+
+@functools.singledispatch
+def describe(value): return "object"
+@describe.register
+def _(value: int): return "integer"
+
+@functools.cache
+def sum_integers(count): return count and count + sum_integers(count - 1)
+
+@dataclasses.dataclass(frozen=True)
+class Region(typing.Generic[T]):
+    name: T
+    tags: tuple = dataclasses.field(default_factory=tuple)
+    @property
+    def label(self): return self.name.upper()
+REGIONS = {Region(name) for name in "abcdef"}
+
+def evaluate(marker=ABSENT):
+    add_value(5)
+    return [
+        [rule.__name__ for rule in Rule.__subclasses__()], Rule.names,
+        decimal.Decimal("2.665").quantize(decimal.Decimal("0.01")),
+        globals().get("LIMIT_" + "chrX".strip(), 0), get_total(), marker is ABSENT,
+        Sex.__members__.get("F"), Sex(2).label, describe(1), describe(""), sum_integers(4),
+        Base(1).lower(), vars(THREAD_STATE), Region("a") in REGIONS, sorted(region.label for region in REGIONS),
+        [field.default is dataclasses.MISSING for field in dataclasses.fields(Region)],
+    ]
+"""
+
+
+class Program:
+    def __init__(self, directory: Path, cluster: RemoteCluster) -> None:
+        self.directory = directory
+        self._cluster = cluster
+
+    def write_file(self, path: str, text: str) -> None:
+        (self.directory / path).parent.mkdir(parents=True, exist_ok=True)
+        (self.directory / path).write_text(textwrap.dedent(text))
+
+    def run_script(self, source: str, **variables: str) -> str:
+        self.write_file("main.py", PRELUDE + textwrap.dedent(source))
+        return subprocess.check_output(
+            [sys.executable, "main.py", self._cluster.url, self._cluster.credentials],
+            cwd=self.directory,
+            env=os.environ | {"PYTHONPATH": str(REPOSITORY / "python/src")} | variables,
+            text=True,
+        )
+
+
+@pytest.fixture
+def program(tmp_path: Path, cluster: RemoteCluster) -> Program:
+    return Program(tmp_path / "program", cluster)
+
+
+def test_module_keeps_its_idioms(program: Program) -> None:
+    program.write_file("rules.py", IDIOMS)
+    program.run_script("from rules import evaluate\ncompare_results(evaluate)")
+
+
+def test_script_keeps_its_idioms(program: Program) -> None:
+    program.run_script(IDIOMS + "compare_results(evaluate)")
+
+
+def test_module_has_the_changes_of_its_program(program: Program) -> None:
+    program.write_file("rules.py", IDIOMS)
+    program.write_file(
+        "settings.py",
+        """
+        import functools, os
+        FACTOR = 1
+        CONFIG = {"model": {"k": 1}}
+        class Limits:
+            depth = 1
+        def get_k(config=CONFIG): return config["model"]["k"]
+        def get_offset(): return 1
+        def get_scale(): return 1
+        class Clamped:
+            def __init__(self, function):
+                functools.update_wrapper(self, function)
+                self.limit = 1
+            def __call__(self): return min(self.limit, self.__wrapped__())
+        @Clamped
+        def get_depth(): return 50
+        if os.environ.get("MODE") == "fast":
+            def get_mode(): return "fast"
+        else:
+            def get_mode(): return "slow"
+        """,
+    )
+    program.write_file(
+        "model.py",
+        """
+        from settings import FACTOR
+        def scale(value=FACTOR * 2): return value
+        """,
+    )
+    program.run_script(
+        """
+        import functools, rules, settings
+        settings.FACTOR = 5
+        import model
+        settings.Limits.depth = 7
+        parameters = settings.CONFIG["model"]
+        settings.get_offset = lambda: 9
+        get_scale = settings.get_scale
+        settings.get_scale = functools.wraps(get_scale)(lambda: get_scale() + 1)
+        settings.get_depth.limit = 20
+        rules.LIMIT_chrX = 40
+        rules.add_value(100)
+        rules.describe.register(str, lambda _: "text")
+        class TooDark(rules.Rule): pass
+
+        def evaluate():
+            parameters["k"] += 2
+            return [
+                model.scale(), settings.Limits.depth, settings.get_k(), settings.get_offset(),
+                settings.get_scale(), settings.get_mode(), settings.get_depth(), rules.evaluate(),
+            ]
+        compare_results(evaluate)
+        """,
+        MODE="fast",
+    )
+
+
+def test_module_can_need_what_only_the_client_has(program: Program) -> None:
+    program.write_file("libraries/site-packages/plots.py", "def use(name): pass")
+    program.write_file("panel.txt", "BRCA1 TP53")
+    program.write_file(
+        "pipeline.py",
+        """
+        import os, pathlib, sqlite3
+        import plots, spotline
+        plots.use("svg")
+        with open("panel.txt") as file:
+            GENES = file.read().split()
+        GENES.append("KRAS")
+        SIZE = len(pathlib.Path(__file__).with_name("panel.txt").read_text())
+        REGION = os.environ["REGION"]
+        DATABASE = sqlite3.connect(":memory:")
+        def evaluate(count=len(GENES)): return GENES, SIZE, REGION, count
+        def submit(session: spotline.Session): pass
+        def plot():
+            try: plots.use("png")
+            except Exception: pass
+        def query(): return DATABASE.execute("SELECT 1").fetchall()
+        """,
+    )
+    program.run_script(
+        """
+        sys.path.append("libraries/site-packages")
+        import pipeline
+        compare_results(pipeline.evaluate)
+        expect_failure(pipeline.plot, "No module named 'plots'")
+        expect_failure(pipeline.query, "value of pipeline.DATABASE: it cannot be serialized")
+        """,
+        REGION="north",
+    )
+
+
+def test_function_imports_modules_in_order_of_its_statements(program: Program) -> None:
+    program.write_file("scaling.py", "import os\nFACTOR = os.environ.get('FACTOR')")
+    program.write_file("plugins/__init__.py", "")
+    program.write_file("plugins/first.py", "from . import second\nVALUE = second.VALUE")
+    program.write_file("plugins/second.py", "VALUE = 2")
+    program.write_file("side/offsets.py", "import os\nVALUE = os.environ.get('FACTOR')")
+    program.run_script("""
+        import importlib
+        def evaluate():
+            os.environ["FACTOR"] = "10"
+            import offsets, plugins, scaling
+            name = "FIRST".lower()
+            return offsets.VALUE, scaling.FACTOR, importlib.import_module(f"plugins.{name}").VALUE
+        assert run_remotely(evaluate, side_files=os.path.abspath("side/offsets.py")) == ["('10', '10', 2)"]
+        """)
+
+
+def test_side_file_cannot_import_an_unsent_module(program: Program) -> None:
+    program.write_file("settings.py", "OFFSET = 0")
+    program.write_file("side/plugin.py", "from settings import OFFSET")
+    program.run_script("""
+        import settings
+        settings.OFFSET = 100
+        def evaluate():
+            import plugin
+            return plugin.OFFSET
+        side_files = [os.path.abspath("side/plugin.py"), settings.__file__]
+        expect_failure(evaluate, "settings would load a second copy", side_files=side_files)
+        """)
+
+
+def test_modules_can_import_each_other(program: Program) -> None:
+    program.write_file(
+        "first.py", "def get_one(): return 1\nfrom second import get_two"
+    )
+    program.write_file(
+        "second.py", "from first import get_one\ndef get_two(n=get_one()): return n + 1"
+    )
+    program.run_script("import first\ncompare_results(first.get_two)")
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "import nightly",
+        # Airflow loads a DAG's file like this.
+        """
+        import importlib.util
+        spec = importlib.util.spec_from_file_location("unusual_prefix_1_nightly", "nightly.py")
+        sys.modules[spec.name] = module = importlib.util.module_from_spec(spec)
+        spec.loader.exec_module(module)
+        compare_results(module.evaluate)
+        """,
+    ],
+    ids=["import", "file"],
+)
+def test_module_that_submits_does_not_run_on_a_worker(
+    program: Program, statements: str
+) -> None:
+    program.write_file(
+        "nightly.py",
+        """
+        with open(__file__ + ".log", "a") as log: log.write("run")
+        class Limits:
+            depth = 3
+        def evaluate(): return Limits.depth
+        if __name__ == "nightly":
+            __import__("__main__").compare_results(evaluate)
+        """,
+    )
+    program.run_script(statements)
+
+    assert (program.directory / "nightly.py.log").read_text() == "run"
+
+
+def test_global_generators_are_seeded_at_load_and_for_each_batch(
+    program: Program,
+) -> None:
+    source = """
+        from random import random
+        from numpy.random import rand
+        class Sampler:
+            def __init__(self): self.key = random(), rand()
+            def __call__(self, batch): return {"value": [repr((self.key, random(), rand()))]}
+        rows = run_batches(Sampler, 4)
+        assert [len(set(column)) for column in zip(*map(eval, rows))] == [1, 4, 4], rows
+        print(rows)
+        """
+
+    assert program.run_script(source) == program.run_script(source)
+
+
+def test_unchanged_program_has_one_identity(program: Program) -> None:
+    program.write_file("rules.py", IDIOMS)
+    program.write_file(
+        "scoring.py",
+        """
+        import dataclasses, enum, time
+        START_TIME = time.time()
+        Strand = enum.Enum("Strand", "FORWARD REVERSE")
+        @dataclasses.dataclass(frozen=True, slots=True)
+        class Hit:
+            start: int
+        CONTIGS = {"chr1", "chr2", "chr3", ("chrX", "chrY")}
+        def get_elapsed_seconds(): return time.time() - START_TIME
+        def select_names(batch): return {"name": batch["name"] in CONTIGS}
+        """,
+    )
+    source = IDIOMS + textwrap.dedent("""
+        import rules, scoring
+        LABELS = {"a", "b", "c", "d", frozenset("xyz"), Sex.MALE, Sex.FEMALE}
+        print_identity(scoring.select_names)
+        print_identity(rules.evaluate)
+        print_identity(lambda batch: (LABELS, REGIONS, describe, batch in {"e", "f", "g", "h"}))
+        """)
+    identities = set()
+    for hash_seed in "123":
+        identities.add(
+            program.run_script(
+                source, PYTHONHASHSEED=hash_seed, PYTHONDONTWRITEBYTECODE=""
+            )
+        )
+        program.directory = program.directory.rename(
+            program.directory.with_name(hash_seed)
+        )
+
+    assert len(identities) == 1
+
+
+def test_library_in_a_target_directory_is_not_sent(program: Program) -> None:
+    shutil.copytree(cloudpickle.__path__[0], program.directory / "target/cloudpickle")
+    program.write_file(
+        "target/cloudpickle-3.dist-info/RECORD",
+        "".join(
+            f"cloudpickle/{file.name},,\n"
+            for file in Path(cloudpickle.__path__[0]).glob("*.py")
+        ),
+    )
+    program.run_script(
+        f"""
+        import cloudpickle
+        assert run_remotely(lambda: cloudpickle.__file__) == [{repr(cloudpickle.__file__)!r}]
+        """,
+        PYTHONPATH=f"{program.directory / 'target'}:{REPOSITORY / 'python/src'}",
+    )
+
+
+def test_function_can_use_child_processes(program: Program) -> None:
+    program.run_script("""
+        import multiprocessing
+        OFFSET = 3
+        def add_offset(number): return number + OFFSET
+        def evaluate():
+            values = []
+            for method in ("fork", "spawn"):
+                with multiprocessing.get_context(method).Pool(1) as pool:
+                    values += pool.map_async(add_offset, [1]).get(120)
+            if (pid := os.fork()) == 0:
+                sys.exit(7)
+            return values, os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        assert run_remotely(evaluate) == ["([4, 4], 7)"]
+        """)
