@@ -3,31 +3,28 @@ package io.spotline.coordinator;
 import io.spotline.coordinator.metadata.ClusterStore;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.metadata.StoredFormat;
 import io.spotline.coordinator.publication.AttemptCleaner;
 import io.spotline.coordinator.replication.DataDirectory;
 import io.spotline.coordinator.replication.GroupRegistry;
 import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.JobDefinition;
-import io.spotline.storage.object.ListPage;
-import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
 /** Deletes what a cluster has stored. All of its coordinators and workers must have exited. */
 public final class StoreEraser {
-    private final ObjectStore store;
+    private final ClusterStore store;
     private final StoreLayout layout;
 
     public StoreEraser(ObjectStore store, String storeUri) {
-        this.store = store;
         layout = new StoreLayout(storeUri);
+        this.store = new ClusterStore(store, layout);
     }
 
     /** Returns whether a member of the store's current group has one of {@code dataDirectories}. */
@@ -50,7 +47,17 @@ public final class StoreEraser {
     }
 
     private Optional<GroupDescriptor> findCurrentGroup() throws IOException {
-        return new GroupRegistry(new ClusterStore(store, layout), layout).findCurrentGroup();
+        String uri = layout.getErasureUri();
+        return isErasureStarted()
+                ? Optional.of(
+                        StoredFormat.decodeMessage(
+                                store.readBytes(uri), GroupDescriptor.parser(), uri))
+                : new GroupRegistry(store, layout).findCurrentGroup();
+    }
+
+    /** From then on, the decision log can be incomplete. */
+    private boolean isErasureStarted() throws IOException {
+        return store.findObject(layout.getErasureUri()).isPresent();
     }
 
     /**
@@ -60,6 +67,9 @@ public final class StoreEraser {
      */
     public void deleteUnpublishedParts(String clusterStoreUri, boolean includesS3Outputs)
             throws IOException {
+        if (isErasureStarted()) {
+            return;
+        }
         AttemptCleaner cleaner = AttemptCleaner.createFromLog(store, layout);
         for (JobMetadata job : cleaner.state().getJobs()) {
             JobDefinition definition = job.getDefinition();
@@ -79,31 +89,19 @@ public final class StoreEraser {
         }
     }
 
-    /** Deletes the cluster's objects. A user can have other files in directories of equal names. */
+    /**
+     * Deletes the cluster's objects, after {@link #deleteUnpublishedParts}. Both calls can be
+     * repeated after an interruption.
+     */
     public void deleteObjects() throws IOException {
+        String erasureUri = layout.getErasureUri();
+        Optional<GroupDescriptor> group = findCurrentGroup();
+        if (group.isPresent()) {
+            store.putBytes(erasureUri, StoredFormat.encodeMessage(group.get()));
+        }
         for (String uri : layout.listDirectoryUris()) {
-            store.abortUploads(uri + "/", layout::isOwnUri);
-            deleteOwnEntries(uri + "/");
+            store.deletePrefix(uri, objectUri -> !objectUri.equals(erasureUri));
         }
-    }
-
-    private void deleteOwnEntries(String directoryUri) throws IOException {
-        ListPage entries = store.listAllPages(directoryUri, false);
-        List<String> objectUris = entries.objects().stream().map(ObjectInfo::uri).toList();
-        for (String uri : entries.directoryUris()) {
-            if (layout.isOwnUri(uri)) {
-                deleteOwnEntries(uri);
-            }
-        }
-        store.deleteObjects(objectUris.stream().filter(layout::isOwnUri).toList());
-        ListPage rest = store.listPage(directoryUri, false, null);
-        // Removes a local directory with its unlisted temporary files, and old versions on S3.
-        if (rest.objects().isEmpty()
-                && rest.directoryUris().isEmpty()
-                && (StorageUris.isS3Uri(directoryUri)
-                        || Files.isDirectory(
-                                StorageUris.getPath(directoryUri), LinkOption.NOFOLLOW_LINKS))) {
-            store.deletePrefix(directoryUri);
-        }
+        store.deletePrefix(layout.listDirectoryUris().getLast());
     }
 }

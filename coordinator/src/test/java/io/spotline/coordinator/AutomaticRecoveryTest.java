@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.coordinator.metadata.ClusterStore;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.coordinator.replication.GroupRegistry;
+import io.spotline.protocol.security.Credentials;
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -77,6 +79,23 @@ class AutomaticRecoveryTest {
         group.storeName = "copy";
 
         startMembers(count);
+        assertNoFence(0);
+
+        Coordinator.recoverGroup(group.getStoreUri());
+        assertThat(group.listJobIds()).containsExactly(jobId);
+    }
+
+    @Test
+    void waitsForRecoverInTheStoreOfOtherCredentials() throws Exception {
+        submitJob(1);
+        waitUntil(
+                "the owner is recorded",
+                () -> Files.exists(directory.resolve("store/groups/0/owner")));
+        wipeMembers();
+        LocalFiles.deleteTree(group.credentials.getDirectory());
+        group.credentials = Credentials.createBundle(group.credentials.getDirectory());
+
+        startMembers(1);
         assertNoFence(0);
 
         Coordinator.recoverGroup(group.getStoreUri());

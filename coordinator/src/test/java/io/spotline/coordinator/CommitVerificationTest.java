@@ -390,7 +390,7 @@ class CommitVerificationTest extends SingleMemberFixture {
     void clusterOnACopyOfTheStoreLeavesTheOriginalAlone() throws Exception {
         String jobId = group.submitJob("output");
         Path store = StorageUris.getPath(group.getStoreUri());
-        Path checkpoint = store.resolve("checkpoints/" + jobId + "/0/object");
+        Path checkpoint = store.resolve("checkpoints/" + jobId + "/0/0-1");
         Path attempt = getAttemptsDirectory("output", jobId).resolve("rows/part");
         for (Path file : List.of(checkpoint, attempt)) {
             Files.createDirectories(file.getParent());

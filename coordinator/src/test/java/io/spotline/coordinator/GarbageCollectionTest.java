@@ -20,7 +20,7 @@ class GarbageCollectionTest extends SingleMemberFixture {
         group.stopMember(0);
         Path file =
                 StorageUris.getPath(group.getStoreUri())
-                        .resolve("task-logs/0000000000000001/000000/batch");
+                        .resolve("task-logs/0000000000000001/000000/" + "0".repeat(32));
         Files.createDirectories(file.getParent());
         Files.writeString(file, "line");
 
@@ -85,7 +85,7 @@ class GarbageCollectionTest extends SingleMemberFixture {
     /** A collection ends with the deletion of the logs of unlisted jobs. */
     private void awaitCollection() throws Exception {
         Path logs = Files.createDirectories(directory.resolve("logs/000000"));
-        Files.writeString(logs.resolve("batch"), "line");
+        Files.writeString(logs.resolve("0".repeat(32)), "line");
         Path target =
                 Files.createDirectories(
                                 StorageUris.getPath(group.getStoreUri()).resolve("task-logs"))

@@ -229,7 +229,7 @@ class PlanningTest extends SingleMemberFixture {
         }
 
         Path evictedResult = Files.createDirectory(result.resolveSibling("0000000000000001"));
-        Files.writeString(evictedResult.resolve("part"), "row");
+        Files.writeString(evictedResult.resolve("_manifest.json"), "{}");
         group.stopMember(0);
         group.collectionInterval = Duration.ofMillis(100);
         group.clockOffsetsByIndex.put(0, Duration.ofHours(23));
@@ -241,5 +241,31 @@ class PlanningTest extends SingleMemberFixture {
         group.clockOffsetsByIndex.put(0, Duration.ofHours(25));
         group.startAllMembers();
         waitUntil("the expired result is deleted", () -> Files.notExists(result));
+    }
+
+    @Test
+    void readsAndDeletesTheResultInACopyOfTheStore() throws Exception {
+        String jobId;
+        try (ScriptedWorker worker = connectPlanner(1, 0)) {
+            jobId = submitQuery(worker);
+            worker.completeTasks(2);
+            group.waitForJobEnd(jobId);
+        }
+        String path = "/v1/jobs/" + jobId + "/result";
+        group.wipeMember(0);
+        Files.move(directory.resolve("store"), directory.resolve("copy"));
+        Path originalManifest =
+                Files.createDirectories(directory.resolve("store/query-results/" + jobId))
+                        .resolve("_manifest.json");
+        Files.createFile(originalManifest);
+        group.storeName = "copy";
+        Coordinator.recoverGroup(group.getStoreUri());
+        group.startAllMembers();
+
+        assertThat(group.callLeader("GET", path + "/1").body()).isEqualTo("1\n");
+        assertThat(group.callLeader("DELETE", path).statusCode()).isEqualTo(200);
+
+        assertThat(directory.resolve("copy/query-results/" + jobId)).doesNotExist();
+        assertThat(originalManifest).exists();
     }
 }

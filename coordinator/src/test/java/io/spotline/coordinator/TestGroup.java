@@ -60,7 +60,7 @@ public final class TestGroup implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     final Path directory;
-    final Credentials credentials;
+    Credentials credentials;
     final List<CoordinatorAddress> addresses = new ArrayList<>();
     final UnreliableStore store = new UnreliableStore();
     volatile Function<SchedulerConfig, Scheduler> schedulerFactory = ClusterScheduler::new;

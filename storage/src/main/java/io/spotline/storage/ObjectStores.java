@@ -84,8 +84,9 @@ public final class ObjectStores {
         }
 
         @Override
-        public void deletePrefix(String directoryUri) throws IOException {
-            selectStore(directoryUri).deletePrefix(directoryUri);
+        public void deletePrefix(String directoryUri, Predicate<String> uriFilter)
+                throws IOException {
+            selectStore(directoryUri).deletePrefix(directoryUri, uriFilter);
         }
 
         @Override

@@ -72,9 +72,9 @@ final class ShardedObjectStore extends RoutingObjectStore {
     }
 
     @Override
-    public void deletePrefix(String directoryUri) throws IOException {
+    public void deletePrefix(String directoryUri, Predicate<String> uriFilter) throws IOException {
         ParallelTransfers.transferAll(
-                selectShards(directoryUri), shard -> shard.deletePrefix(directoryUri));
+                selectShards(directoryUri), shard -> shard.deletePrefix(directoryUri, uriFilter));
     }
 
     @Override

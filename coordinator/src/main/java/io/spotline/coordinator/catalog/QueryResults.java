@@ -3,6 +3,7 @@ package io.spotline.coordinator.catalog;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.spotline.coordinator.metadata.JobMetadata;
+import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.tenure.LeaderContext;
@@ -36,15 +37,22 @@ public final class QueryResults {
     private static final int MAX_CACHED_RESULT_COUNT = 32;
 
     private final ObjectStore store;
+    private final StoreLayout layout;
     private final Cache<String, List<VerifiedFile>> filesByOutputUri =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RESULT_COUNT).build();
 
-    public QueryResults(ObjectStore store) {
+    public QueryResults(ObjectStore store, StoreLayout layout) {
         this.store = store;
+        this.layout = layout;
+    }
+
+    /** In a moved or copied store, the job's own output URI is that of the original. */
+    private String getResultUri(JobMetadata job) {
+        return layout.getResultUri(job.getJobId());
     }
 
     public QueryResult describeResult(JobMetadata job, JobReport report) throws IOException {
-        filesByOutputUri.invalidate(report.getOutputUri());
+        filesByOutputUri.invalidate(getResultUri(job));
         return job.getSubmission().getJobSubmitted().getQueryResult().toBuilder()
                 .addAllFileLengths(
                         pinFiles(job, report).stream().map(VerifiedFile::getLength).toList())
@@ -71,13 +79,13 @@ public final class QueryResults {
     /** Deleting twice succeeds. */
     public void deleteResult(JobMetadata job, JobReport report) throws IOException {
         checkState(job, report, JobStates.isTerminal(report.getState()));
-        store.deletePrefix(report.getOutputUri());
-        filesByOutputUri.invalidate(report.getOutputUri());
+        store.deletePrefix(getResultUri(job));
+        filesByOutputUri.invalidate(getResultUri(job));
     }
 
     private List<VerifiedFile> pinFiles(JobMetadata job, JobReport report) throws IOException {
         checkState(job, report, report.getState().equals(JobStates.COMPLETED));
-        String outputUri = report.getOutputUri();
+        String outputUri = getResultUri(job);
         List<VerifiedFile> files = filesByOutputUri.getIfPresent(outputUri);
         if (files != null) {
             return files;

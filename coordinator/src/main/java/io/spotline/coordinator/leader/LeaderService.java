@@ -69,7 +69,7 @@ public final class LeaderService {
     LeaderService(Leader leader, LeaderContext context, PlanningService plannings) {
         this.plannings = plannings;
         tokens = new TokenService(leader);
-        results = new QueryResults(context.store());
+        results = new QueryResults(context.store(), context.layout());
         this.leader = leader;
         this.context = context;
         state = leader.getState();

@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A store that is unavailable while it lacks the cluster's identity, a group descriptor. The mount
  * point of an unmounted directory would otherwise accept writes and report objects as absent. URIs
- * outside the cluster's own directories are not checked. Thread-safe.
+ * outside the cluster's own directories are not checked. A user can have files in those
+ * directories, so deletions there, and all recursive ones, skip what {@link StoreLayout#isOwnUri}
+ * refuses. Thread-safe.
  */
 public final class ClusterStore implements ObjectStore {
 
@@ -181,7 +183,7 @@ public final class ClusterStore implements ObjectStore {
 
     @Override
     public void deleteObjects(Collection<String> uris) throws IOException {
-        store.deleteObjects(uris);
+        store.deleteObjects(uris.stream().filter(this::canDelete).toList());
     }
 
     @Override
@@ -190,13 +192,20 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public void deletePrefix(String directoryUri) throws IOException {
-        updateChecked(directoryUri, () -> store.deletePrefix(directoryUri));
+    public void deletePrefix(String directoryUri, Predicate<String> uriFilter) throws IOException {
+        updateChecked(
+                directoryUri,
+                () -> store.deletePrefix(directoryUri, uriFilter.and(layout::isOwnUri)));
     }
 
     @Override
     public void abortUploads(String directoryUri, Predicate<String> uriFilter) throws IOException {
-        store.abortUploads(directoryUri, uriFilter);
+        store.abortUploads(directoryUri, uriFilter.and(this::canDelete));
+    }
+
+    /** Outside the cluster's directories, callers name the attempts of its jobs. */
+    private boolean canDelete(String uri) {
+        return layout.isOwnUri(uri) || !layout.overlapsUri(uri);
     }
 
     @Override

@@ -6,25 +6,44 @@ import io.spotline.protocol.message.JobDefinition;
 import io.spotline.storage.object.StorageUris;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The names of the cluster's objects under {@code storeUri}, which has no trailing slash. */
 public record StoreLayout(String storeUri) {
+    private static final String ID = "[0-9a-f]{16}";
+    private static final String ENTRY_ID = "[0-9a-f]{32}-" + ID;
     private static final Pattern OWN_PATH =
             Pattern.compile(
-                    "(checkpoints|task-logs|query-results)/[0-9a-f]{16}/.*|jars/\\d+/([0-9a-f]{64}\\.jar)?"
-                            + "|caches/"
-                            + CacheEntries.NAME_REGEX
-                            + "/(\\d+/(index|(entries|data|uses|dependencies)/(?s:.*))?)?"
-                            + "|decisions/\\d{12}|groups/\\d+/(descriptor|lease|probe|directories|c\\d)?");
+                    String.join(
+                            "|",
+                            "checkpoints/" + ID + "/\\d+/(copy-)?\\d+-[0-9a-f]+",
+                            "checkpoints/"
+                                    + ID
+                                    + "/(access-points|dependencies|input-annotations|input-digests)/.+",
+                            "task-logs/" + ID + "/\\d+/[0-9a-f]{32}",
+                            "query-results/(?<job>"
+                                    + ID
+                                    + ")/(_manifest\\.json|_parts/\\k<job>/.+|[^/]+/part-[^/]+)",
+                            "jars/\\d+/[0-9a-f]{64}\\.jar",
+                            "caches/%s/\\d+/(index|entries/%2$s-\\d+|data/%2$s/.+|(uses|dependencies)/%3$s)"
+                                    .formatted(CacheEntries.NAME_REGEX, ENTRY_ID, ID),
+                            "decisions/\\d{12}",
+                            "groups/\\d+/(descriptor|owner|lease|probe|directories|erasure|c\\d)"),
+                    Pattern.DOTALL);
 
     /**
-     * Returns whether a cluster gives an object, or a directory with its final slash, this name.
+     * Returns whether a cluster gives an object this name, or with a final slash, whether it can
+     * have objects in that directory. {@link ClusterStore} deletes nothing else.
      */
     public boolean isOwnUri(String uri) {
         String prefix = getUri("");
-        return uri.startsWith(prefix) && OWN_PATH.matcher(uri.substring(prefix.length())).matches();
+        if (!uri.startsWith(prefix)) {
+            return false;
+        }
+        Matcher matcher = OWN_PATH.matcher(uri.substring(prefix.length()));
+        return matcher.matches() || (uri.endsWith("/") && matcher.hitEnd());
     }
 
     public String getDecisionsUri() {
@@ -45,6 +64,16 @@ public record StoreLayout(String storeUri) {
 
     public String getLeaseUri(int groupEpoch) {
         return getGroupObjectUri(groupEpoch, "lease");
+    }
+
+    /** Returns the object that identifies the credentials with which a group last ran. */
+    public String getOwnerUri(int groupEpoch) {
+        return getGroupObjectUri(groupEpoch, "owner");
+    }
+
+    /** Returns the descriptor of the last group, which exists while the store is being erased. */
+    public String getErasureUri() {
+        return getGroupObjectUri(0, "erasure");
     }
 
     /** Returns the object on which coordinators test conditional writes. */

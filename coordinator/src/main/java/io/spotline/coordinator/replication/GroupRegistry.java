@@ -14,11 +14,13 @@ import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.MemberIdentity;
 import io.spotline.protocol.message.StoreIdentity;
+import io.spotline.protocol.security.Credentials;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StoreAccessDeniedException;
 import io.spotline.storage.object.StoreUnavailableException;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -53,6 +55,7 @@ public final class GroupRegistry {
 
     /** Fences the current group and returns the epoch of the next one. */
     public int recoverGroup() throws IOException {
+        refuseErasedStore();
         verifyGroup(
                 findGroup(0)
                         .orElseThrow(
@@ -86,6 +89,7 @@ public final class GroupRegistry {
      * instead.
      */
     public void verifyGroup(GroupDescriptor group) throws IOException {
+        refuseErasedStore();
         if (!findGroup(group.getGroupEpoch()).equals(Optional.of(group))) {
             store.verifyIdentity();
             throw new UnusableStateException(
@@ -94,6 +98,45 @@ public final class GroupRegistry {
         }
         store.setIdentity(group);
         requireConditionalWrites();
+    }
+
+    /** An erasure starts only after all coordinators have exited. */
+    private void refuseErasedStore() throws IOException {
+        if (!store.hasIdentity() && store.findObject(layout.getErasureUri()).isPresent()) {
+            throw new UnusableStateException(
+                    "storeUri=%s is partly deleted; repeat 'spotline cluster down --delete', or delete %s"
+                            .formatted(layout.storeUri(), layout.listDirectoryUris()));
+        }
+    }
+
+    /** Records that {@code group} runs with {@code credentials}, which an operator can replace. */
+    void recordOwner(GroupDescriptor group, Credentials credentials) throws IOException {
+        if (!Arrays.equals(findOwner(group).orElse(null), computeOwner(group, credentials))) {
+            store.putBytes(
+                    layout.getOwnerUri(group.getGroupEpoch()), computeOwner(group, credentials));
+        }
+    }
+
+    /**
+     * Returns whether {@code group} last ran with other credentials. Releases before 0.6.0 recorded
+     * none.
+     */
+    boolean hasOtherOwner(GroupDescriptor group, Credentials credentials) throws IOException {
+        return findOwner(group)
+                .filter(owner -> !Arrays.equals(owner, computeOwner(group, credentials)))
+                .isPresent();
+    }
+
+    private Optional<byte[]> findOwner(GroupDescriptor group) throws IOException {
+        try {
+            return Optional.of(store.readBytes(layout.getOwnerUri(group.getGroupEpoch())));
+        } catch (ObjectNotFoundException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static byte[] computeOwner(GroupDescriptor group, Credentials credentials) {
+        return credentials.computeProof(("owner of group " + group.getGroupId()).getBytes(UTF_8));
     }
 
     /** Returns the object by which workers recognize the store of {@code group}. */
@@ -175,6 +218,7 @@ public final class GroupRegistry {
 
     /** Returns the current group, which is created with {@code addresses} if there is none. */
     GroupDescriptor openGroup(List<String> addresses) throws IOException {
+        refuseErasedStore();
         GroupDescriptor proposal =
                 GroupDescriptor.newBuilder()
                         .setGroupEpoch(readGroupEpoch())

@@ -55,6 +55,7 @@ public final class MemberSupervisor {
     private @Nullable GroupDescriptor groupToJoin;
     private boolean isGroupVerified;
     private boolean isResumed;
+    private @Nullable GroupDescriptor groupWithOwner;
 
     /** Why the storage cannot be opened or applied. The server stays stopped while this is set. */
     private @Nullable String storageFailure;
@@ -138,6 +139,7 @@ public final class MemberSupervisor {
             do {
                 runStep(this::checkMember);
                 runStep(this::repairMember);
+                runStep(this::recordOwner);
                 runStep(clock::saveOffset);
             } while (!stopSignal.await(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
             runStep(clock::saveOffset);
@@ -158,6 +160,18 @@ public final class MemberSupervisor {
                 throw e;
             }
             logProblem(e.toString());
+        }
+    }
+
+    /** A leader proves that most of the group has this member's credentials. */
+    private void recordOwner() throws IOException {
+        RaftMember current = member;
+        if (current != null
+                && isGroupVerified
+                && !current.getGroup().equals(groupWithOwner)
+                && current.findLeaderAddress().isPresent()) {
+            registry.recordOwner(current.getGroup(), settings.credentials());
+            groupWithOwner = current.getGroup();
         }
     }
 
@@ -261,17 +275,13 @@ public final class MemberSupervisor {
     /** Fences {@code group} once all its members have empty disks and its lease has expired. */
     private void recoverEmptyGroup(GroupDescriptor group) throws IOException {
         boolean isLeaseExpired = lease.observeExpiry(group);
-        boolean isRecoverable = !isSuperseded && lease.isOriginalStore(group);
-        recoverableGroupId = isRecoverable ? group.getGroupId() : "";
+        Optional<String> obstacle = findRecoveryObstacle(group);
+        recoverableGroupId = obstacle.isEmpty() ? group.getGroupId() : "";
         String problem = "this coordinator has an empty disk and waits for a leader to admit it";
-        if (!isRecoverable) {
+        if (obstacle.isPresent()) {
             logProblem(
                     "%s; %s, so only 'spotline coordinator recover' forms a new group"
-                            .formatted(
-                                    problem,
-                                    isSuperseded
-                                            ? "another machine with its address has taken over the store"
-                                            : "the store does not name its own URI, as in a copy"));
+                            .formatted(problem, obstacle.get()));
         } else if (isLeaseExpired
                 && readPeerStatuses(addresses).stream()
                                 .filter(
@@ -288,6 +298,18 @@ public final class MemberSupervisor {
         } else {
             logProblem(problem + ", or for all other coordinators and the end of the last lease");
         }
+    }
+
+    private Optional<String> findRecoveryObstacle(GroupDescriptor group) throws IOException {
+        if (isSuperseded) {
+            return Optional.of("another machine with its address has taken over the store");
+        }
+        if (!lease.isOriginalStore(group)) {
+            return Optional.of("the store does not name its own URI, as in a copy");
+        }
+        return registry.hasOtherOwner(group, settings.credentials())
+                ? Optional.of("the store belongs to a cluster with other credentials")
+                : Optional.empty();
     }
 
     private void formatMember(GroupDescriptor group, String memberId) throws IOException {

@@ -21,8 +21,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -133,15 +135,51 @@ public final class DirectoryObjectStore implements ObjectStore {
     }
 
     @Override
-    public void deletePrefix(String directoryUri) throws IOException {
+    public void deletePrefix(String directoryUri, Predicate<String> uriFilter) throws IOException {
         runOperation(
                 directoryUri,
                 directory -> {
                     if (Files.isDirectory(directory)) {
-                        LocalFiles.deleteTree(directory);
+                        deletePath(directory, directoryUri.replaceFirst("/+$", ""), uriFilter);
                     }
                     return directory;
                 });
+    }
+
+    /**
+     * Returns whether {@code path} is gone. A directory's temporary files are deleted with its
+     * objects.
+     */
+    private static boolean deletePath(Path path, String uri, Predicate<String> uriFilter)
+            throws IOException {
+        boolean isDirectory = Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS);
+        if (!isDirectory
+                && (uriFilter.test(uri)
+                        || StorageUris.getFileName(uri)
+                                .startsWith(DirectoryListing.TEMPORARY_PREFIX))) {
+            Files.deleteIfExists(path);
+            return true;
+        }
+        if (!uriFilter.test(uri + "/")) {
+            return false;
+        }
+        for (int passCount = 1; ; passCount++) {
+            boolean isEmpty = true;
+            for (Path child : LocalFiles.listChildren(path)) {
+                isEmpty &= deletePath(child, uri + "/" + child.getFileName(), uriFilter);
+            }
+            if (!isEmpty || !isDirectory) {
+                return false;
+            }
+            try {
+                Files.deleteIfExists(path);
+                return true;
+            } catch (DirectoryNotEmptyException e) {
+                if (passCount == LocalFiles.MAX_DELETE_PASS_COUNT) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /** There are no multipart uploads; {@link #deletePrefix} removes temporary files. */

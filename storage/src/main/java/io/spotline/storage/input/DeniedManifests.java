@@ -1,7 +1,6 @@
 package io.spotline.storage.input;
 
 import io.spotline.storage.manifest.OutputLayout;
-import io.spotline.storage.object.ListPage;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StoreAccessDeniedException;
 import java.io.IOException;
@@ -67,9 +66,8 @@ public final class DeniedManifests {
     /** Tests for an object or directory without reading it; false if the listing is denied too. */
     boolean isListed(String uri) throws IOException {
         try {
-            ListPage page = store.listPage(uri, false, null);
-            return page.directoryUris().contains(uri + "/")
-                    || page.objects().stream().anyMatch(object -> object.uri().equals(uri));
+            return store.containsEntry(
+                    uri, false, entry -> entry.equals(uri) || entry.equals(uri + "/"));
         } catch (StoreAccessDeniedException _) {
             return false;
         }

@@ -29,7 +29,7 @@ import java.util.regex.Pattern;
 
 /** File system operations with the durability and versioning of an object store. */
 public final class LocalFiles {
-    private static final int MAX_DELETE_PASS_COUNT = 5;
+    public static final int MAX_DELETE_PASS_COUNT = 5;
     private static final Pattern ETAG =
             Pattern.compile("\"[0-9a-f]+\\.(?<size>[0-9a-f]+)\\.(?<time>[0-9a-f]{1,16})\"");
 

@@ -53,6 +53,24 @@ public interface ObjectStore extends AutoCloseable {
         return new ListPage(objects, directoryUris, null);
     }
 
+    /**
+     * Returns whether an object or directory of a listing passes {@code uriFilter}. Any page but
+     * the last can be short or empty.
+     */
+    default boolean containsEntry(String prefix, boolean recursive, Predicate<String> uriFilter)
+            throws IOException {
+        String token = null;
+        do {
+            ListPage page = listPage(prefix, recursive, token);
+            if (page.directoryUris().stream().anyMatch(uriFilter)
+                    || page.objects().stream().map(ObjectInfo::uri).anyMatch(uriFilter)) {
+                return true;
+            }
+            token = page.nextToken();
+        } while (token != null);
+        return false;
+    }
+
     /** Returns all objects whose URIs start with {@code prefix}, in name order. */
     default List<ObjectInfo> listObjects(String prefix) throws IOException {
         return listAllPages(prefix, true).objects();
@@ -200,7 +218,15 @@ public interface ObjectStore extends AutoCloseable {
      * Deletes all objects and unfinished uploads under {@code directoryUri}. A trailing slash is
      * implied: {@code s3://b/1} does not cover {@code s3://b/10}. Not atomic.
      */
-    void deletePrefix(String directoryUri) throws IOException;
+    default void deletePrefix(String directoryUri) throws IOException {
+        deletePrefix(directoryUri, _ -> true);
+    }
+
+    /**
+     * Like {@link #deletePrefix(String)}, for the objects whose URIs pass {@code uriFilter}. A
+     * local directory is entered only if its URI, with a final slash, passes too.
+     */
+    void deletePrefix(String directoryUri, Predicate<String> uriFilter) throws IOException;
 
     /** Discards the unfinished multipart uploads under {@code directoryUri}. */
     default void abortUploads(String directoryUri) throws IOException {

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -348,15 +349,14 @@ public final class OutputExporter {
                         ? Set.of(OutputLayout.MANIFEST_NAME, SUCCESS_MARKER_NAME)
                         : Set.of();
         // The S3 console represents an empty directory as an object named like the prefix.
-        boolean isEmpty =
-                store.listPage(prefix, true, null).objects().stream()
-                        .map(object -> object.uri().substring(prefix.length()))
-                        .allMatch(
-                                path ->
-                                        path.isEmpty()
-                                                || path.startsWith(StagedMarkers.NAME_PREFIX)
-                                                || ownMarkerPaths.contains(path));
-        if (!isEmpty && store.findObject(prefix + DestinationClaim.NAME).isEmpty()) {
+        Predicate<String> isOwnPath =
+                path ->
+                        path.isEmpty()
+                                || path.startsWith(StagedMarkers.NAME_PREFIX)
+                                || ownMarkerPaths.contains(path);
+        if (store.containsEntry(
+                        prefix, true, uri -> !isOwnPath.test(uri.substring(prefix.length())))
+                && store.findObject(prefix + DestinationClaim.NAME).isEmpty()) {
             throw new OutputConflictException(
                     prefix, "it holds objects that no export has written");
         }

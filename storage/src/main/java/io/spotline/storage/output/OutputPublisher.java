@@ -5,7 +5,6 @@ import io.spotline.storage.manifest.FileLists;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
-import io.spotline.storage.object.ListPage;
 import io.spotline.storage.object.LocalFiles;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
@@ -66,18 +65,28 @@ public final class OutputPublisher {
         }
         String prefix = StorageUris.joinUri(outputUri, "");
         String attemptsPrefix = prefix + OutputLayout.S3_ATTEMPTS_DIRECTORY + "/";
-        ListPage page = store.listPage(prefix, false, null);
+        String manifestUri = OutputLayout.getManifestUri(outputUri);
+        Set<String> entryUris = new HashSet<>();
         // The S3 console represents an empty directory as an object named like the prefix.
-        List<ObjectInfo> objects =
-                page.objects().stream().filter(object -> !object.uri().equals(prefix)).toList();
-        for (String uri : page.directoryUris()) {
+        if (store.containsEntry(
+                prefix,
+                false,
+                uri -> {
+                    entryUris.add(uri);
+                    return !uri.endsWith("/") && !uri.equals(manifestUri);
+                })) {
+            return true;
+        }
+        for (String uri : entryUris) {
             // In a versioned bucket, MinIO also lists a prefix whose objects are all deleted.
-            if (!uri.equals(attemptsPrefix) && holdsData(uri)) {
+            if (uri.endsWith("/")
+                    && !uri.equals(prefix)
+                    && !uri.equals(attemptsPrefix)
+                    && holdsData(uri)) {
                 return true;
             }
         }
-        return objects.size() > 1
-                || (objects.size() == 1 && findOrphanedManifest(outputUri).isEmpty())
+        return (entryUris.contains(manifestUri) && findOrphanedManifest(outputUri).isEmpty())
                 || store.findObject(outputUri).filter(_ -> !outputUri.equals(prefix)).isPresent();
     }
 
@@ -86,17 +95,10 @@ public final class OutputPublisher {
      * prefix}.
      */
     private boolean holdsData(String prefix) throws IOException {
-        String token = null;
-        do {
-            ListPage page = store.listPage(prefix, true, token);
-            for (ObjectInfo object : page.objects()) {
-                if (!NESTED_ATTEMPT_PATH.matcher(object.uri().substring(prefix.length())).find()) {
-                    return true;
-                }
-            }
-            token = page.nextToken();
-        } while (token != null);
-        return false;
+        return store.containsEntry(
+                prefix,
+                true,
+                uri -> !NESTED_ATTEMPT_PATH.matcher(uri.substring(prefix.length())).find());
     }
 
     /**

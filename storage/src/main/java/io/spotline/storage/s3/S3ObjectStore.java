@@ -314,17 +314,19 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public void deletePrefix(String directoryUri) throws IOException {
+    public void deletePrefix(String directoryUri, Predicate<String> uriFilter) throws IOException {
         // Uploads go first, so that none is completed after the listing.
-        abortUploads(directoryUri);
+        abortUploads(directoryUri, uriFilter);
         String prefix = StorageUris.joinUri(directoryUri, "");
         String token = null;
         do {
             ListPage page = listPage(prefix, true, token);
-            deleter.deleteCurrentVersions(page.objects().stream().map(ObjectInfo::uri).toList());
+            deleter.deleteCurrentVersions(
+                    page.objects().stream().map(ObjectInfo::uri).filter(uriFilter).toList());
             token = page.nextToken();
         } while (token != null);
-        deleter.deleteOldVersions(prefix, _ -> true);
+        String bucketUri = "s3://" + StorageUris.getBucket(prefix) + "/";
+        deleter.deleteOldVersions(prefix, key -> uriFilter.test(bucketUri + key));
     }
 
     @Override

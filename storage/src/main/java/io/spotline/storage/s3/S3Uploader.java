@@ -51,9 +51,12 @@ public final class S3Uploader {
     private static final int MAX_PART_COUNT = 10_000;
     private static final String UPLOAD_TOKEN_KEY = "spotline-upload";
 
-    /** After these errors of a completion, only a new upload can succeed. */
+    /**
+     * After these errors of a completion, only a new upload can succeed. A part is invalid once a
+     * delayed request has replaced it, if equal bytes get another ETag.
+     */
     private static final Set<String> ENDED_UPLOAD_CODES =
-            Set.of("NoSuchUpload", "ConditionalRequestConflict");
+            Set.of("NoSuchUpload", "ConditionalRequestConflict", "InvalidPart");
 
     /** The conditional headers of a write. */
     record Precondition(@Nullable String ifMatch, @Nullable String ifNoneMatch) {

@@ -101,7 +101,8 @@ class DeniedManifestTest {
                                     if (arguments[0] instanceof String uri
                                             && !uri.contains("/rows/")
                                             && !(allowsListing
-                                                    && method.getName().startsWith("list"))) {
+                                                    && method.getName()
+                                                            .matches("list.*|containsEntry"))) {
                                         throw new StoreAccessDeniedException(uri, null);
                                     }
                                     return method.invoke(store, arguments);

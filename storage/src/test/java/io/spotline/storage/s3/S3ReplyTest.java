@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** S3 can send status 200 before it knows the outcome. */
@@ -46,13 +47,14 @@ class S3ReplyTest extends S3MockFixture {
         assertThat(replies).isEmpty();
     }
 
-    @Test
-    void abandonsUploadAfterConflictOfItsCompletion() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"409, ConditionalRequestConflict", "400, InvalidPart"})
+    void abandonsUploadAfterConflictOfItsCompletion(int status, String code) throws IOException {
         addReply(
                 "POST",
                 200,
                 "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
-        addReply("POST", 409, "<Error><Code>ConditionalRequestConflict</Code></Error>");
+        addReply("POST", status, "<Error><Code>" + code + "</Code></Error>");
         addReply("HEAD", 404, "");
         addReply("DELETE", 200, "");
         addReply("POST", 400, "<Error><Code>InvalidRequest</Code></Error>");
@@ -69,7 +71,7 @@ class S3ReplyTest extends S3MockFixture {
         assertThatThrownBy(
                         () ->
                                 putMultipartFile(
-                                        "<Error><Code>InvalidPart</Code><Message>part 2</Message></Error>"))
+                                        "<Error><Code>EntityTooSmall</Code><Message>part 2</Message></Error>"))
                 .isExactlyInstanceOf(StorageException.class)
                 .hasMessageContaining("part 2");
     }
@@ -112,7 +114,10 @@ class S3ReplyTest extends S3MockFixture {
                 200,
                 "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>");
         addReply("PUT", 200, firstBody);
-        addReply("PUT", 200, "<CopyPartResult><ETag>e</ETag></CopyPartResult>");
+        addReply(
+                "PUT",
+                200,
+                "<CopyPartResult><ETag>e</ETag><ChecksumCRC32C>AAAAAQ==</ChecksumCRC32C></CopyPartResult>");
         addReply(
                 "POST",
                 200,

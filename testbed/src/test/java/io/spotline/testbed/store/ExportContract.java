@@ -13,6 +13,7 @@ import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.object.CopyResult;
 import io.spotline.storage.object.Crc32c;
+import io.spotline.storage.object.ListPage;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
@@ -22,6 +23,7 @@ import io.spotline.storage.object.ValidatedUpload;
 import io.spotline.storage.output.DirectoryUploader;
 import io.spotline.storage.output.OutputConflictException;
 import io.spotline.storage.output.OutputExporter;
+import io.spotline.storage.output.OutputPublisher;
 import io.spotline.storage.output.OutputReader;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -905,6 +907,37 @@ interface ExportContract extends AssembledFilesContract {
         } catch (InvocationTargetException e) {
             throw e.getCause();
         }
+    }
+
+    @Test
+    default void findsAForeignObjectAfterAnEmptyPage() throws IOException {
+        commitOutput("out", 1);
+        String destinationUri = getBaseUri() + "plain";
+        getStore().putBytes(destinationUri + "/counts/part-00000.tsv", new byte[1]);
+        InvocationHandler handler =
+                (proxy, method, arguments) -> {
+                    if (method.isDefault()) {
+                        return InvocationHandler.invokeDefault(proxy, method, arguments);
+                    }
+                    if (method.getName().equals("listPage")) {
+                        if (arguments[2] == null) {
+                            return new ListPage(List.of(), List.of(), "first");
+                        }
+                        arguments[2] = arguments[2].equals("first") ? null : arguments[2];
+                    }
+                    return invokeStore(method, arguments);
+                };
+        ObjectStore store = createStoreProxy(handler);
+        String outputUri = getBaseUri() + "out";
+        var exporter =
+                new OutputExporter(
+                        store,
+                        outputUri,
+                        new OutputReader(store).readManifest(outputUri),
+                        destinationUri);
+
+        assertThatThrownBy(exporter::exportFiles).hasMessageContaining("no export has written");
+        assertThat(new OutputPublisher(store).isOutputPresent(destinationUri)).isTrue();
     }
 
     @Test

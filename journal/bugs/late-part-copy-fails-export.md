@@ -1,0 +1,9 @@
+# late_part_copy_fails_export
+
+- **Symptom:** An export exited with `InvalidPart`, after the store had applied a delayed copy of a part later than its retry.
+- **Cause:** The late request gave the part another ETag, as under SSE-KMS, and the refused completion counted as permanent.
+- **Fix:** `InvalidPart` ends only that upload, like `NoSuchUpload`, and the caller starts another. This covers every multipart upload.
+- **Cost:** A server that always answers so now looks like an outage, with that error as its cause.
+- **Test:** `S3ReplyTest.abandonsUploadAfterConflictOfItsCompletion`
+
+Found by a reviewer (a model). Fixed.
