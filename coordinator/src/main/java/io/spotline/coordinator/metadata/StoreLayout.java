@@ -37,6 +37,7 @@ public record StoreLayout(String storeUri) {
      * Returns whether a cluster gives an object this name, or with a final slash, whether it can
      * have objects in that directory. {@link ClusterStore} deletes nothing else.
      */
+    @SuppressWarnings("JdkObsolete") // hitEnd tells whether a longer path could match.
     public boolean isOwnUri(String uri) {
         String prefix = getUri("");
         if (!uri.startsWith(prefix)) {
