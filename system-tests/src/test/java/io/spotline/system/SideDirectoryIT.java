@@ -42,7 +42,7 @@ class SideDirectoryIT {
 
             String text = cluster.readOutput(first.getOutputUri());
             assertThat(text.lines())
-                    .filteredOn(line -> !line.startsWith("time="))
+                    .filteredOn(line -> !line.startsWith("random="))
                     .containsExactlyInAnyOrder("ref/index/.hidden 3", "ref/empty 0");
             assertThat(cluster.readOutput(resumed.getOutputUri())).isEqualTo(text);
             assertThat(cluster.readOutput(chained.getOutputUri()))

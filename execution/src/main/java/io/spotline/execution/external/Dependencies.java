@@ -5,6 +5,7 @@ import io.spotline.protocol.message.DependencyRecord;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Collects the entries of a {@link DependencyRecord}. Not thread-safe. */
 public final class Dependencies {
@@ -30,10 +31,19 @@ public final class Dependencies {
     }
 
     public void addDependencies(Dependencies other) {
+        addDependencies(other, _ -> true);
+    }
+
+    public void addDependencies(Dependencies other, Predicate<DependencyKey> isIncluded) {
         if (!other.isProven()) {
             markUnproven(other.unprovenReason);
         }
-        other.digests.forEach(this::addDigest);
+        other.digests.forEach(
+                (key, digest) -> {
+                    if (isIncluded.test(key)) {
+                        addDigest(key, digest);
+                    }
+                });
     }
 
     public void markChanged(DependencyKey key) {

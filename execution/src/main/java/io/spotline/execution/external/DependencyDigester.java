@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class DependencyDigester {
     private final Map<String, String> variables;
     private final InheritedEnvironment environment;
     private final FileDigests files = new FileDigests();
+    private final HashedPaths hashedPaths = new HashedPaths();
 
     /** {@code jarSha256} identifies the job's jar. */
     public DependencyDigester(String jarSha256) {
@@ -50,9 +52,21 @@ public final class DependencyDigester {
     public Optional<String> findDifference(Dependency dependency) {
         DependencyKey key = new DependencyKey(dependency.getKind(), dependency.getName());
         try {
-            return computeDigest(key) == dependency.getDigest()
-                    ? Optional.empty()
-                    : Optional.of(key.describeValue() + " has changed");
+            long digest = computeDigest(key);
+            if (digest == dependency.getDigest()
+                    || (digest == 0
+                            && key.kind() == DependencyKind.DEPENDENCY_KIND_WRITTEN_CONTENT)) {
+                return Optional.empty();
+            }
+            List<Path> newPaths =
+                    key.kind() == DependencyKind.DEPENDENCY_KIND_HASHED_PATH
+                            ? hashedPaths.findPaths(key.name())
+                            : List.of();
+            return Optional.of(
+                    (newPaths.isEmpty()
+                                    ? key.describeValue()
+                                    : "the existence of " + newPaths.getFirst())
+                            + " has changed");
         } catch (IOException exception) {
             return Optional.of(describeFailure(key, exception));
         }
@@ -67,6 +81,14 @@ public final class DependencyDigester {
         } catch (IOException exception) {
             dependencies.markUnproven(describeFailure(key, exception));
         }
+    }
+
+    /** Adds that {@code path} does not exist, without its name. */
+    public void addAbsence(Dependencies dependencies, Path path) {
+        addCurrentDigest(
+                dependencies,
+                new DependencyKey(
+                        DependencyKind.DEPENDENCY_KIND_HASHED_PATH, HashedPaths.encodePath(path)));
     }
 
     /** Adds what every command inherits from the worker. */
@@ -97,7 +119,7 @@ public final class DependencyDigester {
                 case DEPENDENCY_KIND_PROPERTY ->
                         SecretDigests.digestValue(name, findPropertyOption(name));
                 case DEPENDENCY_KIND_JAR -> Hashing.xxh3_64().hashCharsToLong(jarSha256);
-                case DEPENDENCY_KIND_HASHED_PATH -> HashedPaths.countPaths(name);
+                case DEPENDENCY_KIND_HASHED_PATH -> hashedPaths.digestPaths(name);
                 default -> digestPath(key.kind(), Path.of(name));
             };
         } catch (InvalidPathException exception) {
@@ -121,7 +143,8 @@ public final class DependencyDigester {
             case DEPENDENCY_KIND_LISTING -> files.digestListing(path);
             case DEPENDENCY_KIND_BYTECODE ->
                     PythonBytecode.isUnchecked(path) ? files.digestContent(path) : 0;
-            case DEPENDENCY_KIND_CONTENT -> files.digestContent(path);
+            case DEPENDENCY_KIND_CONTENT, DEPENDENCY_KIND_WRITTEN_CONTENT ->
+                    files.digestContent(path);
             default -> throw new IOException("kind=" + kind + " is unknown");
         };
     }

@@ -1,7 +1,6 @@
 package io.spotline.execution.external;
 
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_CONTENT;
-import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_HASHED_PATH;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_JAR;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_PROPERTY;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_TYPE;
@@ -199,13 +198,11 @@ public final class ExternalReads {
                         && !new File(key.name()).exists();
         Dependencies dependencies = new Dependencies();
         try {
-            digester.addCurrentDigest(
-                    dependencies,
-                    isAbsentFile
-                            ? new DependencyKey(
-                                    DEPENDENCY_KIND_HASHED_PATH,
-                                    HashedPaths.encodePath(Path.of(key.name())))
-                            : key);
+            if (isAbsentFile) {
+                digester.addAbsence(dependencies, Path.of(key.name()));
+            } else {
+                digester.addCurrentDigest(dependencies, key);
+            }
         } catch (InvalidPathException _) {
             dependencies.markUnproven("a function has used an invalid path");
         }

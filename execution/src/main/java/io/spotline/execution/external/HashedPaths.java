@@ -6,14 +6,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
- * Encodes an absent path, which can be a secret that a library has tested. A hash of 24 bits
+ * Encodes an absent path, which can be a secret that a program has tested. A hash of 24 bits
  * identifies no secret, but recognizes a file that appears later.
  */
 final class HashedPaths {
-    private HashedPaths() {}
+    private record Listing(FileStatus status, Map<String, List<String>> namesByHash) {}
+
+    /** A program looks up many absent names in one directory. */
+    private final Map<Path, Listing> listingsByDirectory = new ConcurrentHashMap<>();
 
     /** Returns the hash of each name below the last existing directory, then that directory. */
     static String encodePath(Path path) {
@@ -30,19 +36,46 @@ final class HashedPaths {
         return encodedPath.substring(encodedPath.indexOf(':') + 1);
     }
 
-    /** Returns the number of existing paths that match {@code encodedPath}. */
-    static long countPaths(String encodedPath) throws IOException {
+    /** Returns 0 if no path matches {@code encodedPath}. A dangling link has a value of its own. */
+    long digestPaths(String encodedPath) throws IOException {
+        return findPaths(encodedPath).stream()
+                .mapToLong(path -> Files.exists(path) ? 1 : 1L << 32)
+                .sum();
+    }
+
+    List<Path> findPaths(String encodedPath) throws IOException {
         List<Path> paths = List.of(Path.of(getDirectory(encodedPath)));
         for (String hash : encodedPath.substring(0, encodedPath.indexOf(':')).split(",", -1)) {
             List<Path> children = new ArrayList<>();
             for (Path directory : paths) {
-                FileDigests.listNames(directory).stream()
-                        .filter(name -> hashName(name).equals(hash))
+                groupNames(directory)
+                        .getOrDefault(hash, List.of())
                         .forEach(name -> children.add(directory.resolve(name)));
             }
             paths = children;
         }
-        return paths.stream().filter(Files::exists).count();
+        return paths;
+    }
+
+    /** Nothing can be found in a directory without the permission to search it. */
+    private Map<String, List<String>> groupNames(Path directory) throws IOException {
+        if (!Files.isExecutable(directory)) {
+            return Map.of();
+        }
+        FileStatus status = FileStatus.readStatus(directory);
+        Listing listing = listingsByDirectory.get(directory);
+        if (listing == null || !listing.status.equals(status)) {
+            boolean isSettled = status.isSettled();
+            listing =
+                    new Listing(
+                            status,
+                            FileDigests.listNames(directory).stream()
+                                    .collect(Collectors.groupingBy(HashedPaths::hashName)));
+            if (isSettled) {
+                listingsByDirectory.put(directory, listing);
+            }
+        }
+        return listing.namesByHash;
     }
 
     private static String hashName(String name) {

@@ -10,6 +10,7 @@ import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_PERMIS
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_SIZE;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_VARIABLE;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_WRITE_TARGET;
+import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_WRITTEN_CONTENT;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.spotline.execution.external.Dependencies;
@@ -25,9 +26,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,13 @@ final class AccessRecorder {
     private static final int SET_ID_BITS = 06000;
     private static final Path ROOT = Path.of("/");
     private static final Path PROC = Path.of("/proc");
+
+    /** Many tasks can overwrite one log, and no later stage reads it. */
+    private static final Pattern LOG_PATH =
+            Pattern.compile(".*(/logs?/.*|\\.(log|err|stderr))", Pattern.DOTALL);
+
+    /** A shell examines the directories that these name. */
+    private static final List<String> DIRECTORY_VARIABLES = List.of("PWD", "OLDPWD");
 
     /** Called once a system call has returned. */
     interface Completion {
@@ -69,6 +79,13 @@ final class AccessRecorder {
     private final Map<Path, FileStatus> statusesByReadFile = new HashMap<>();
 
     private final Map<Path, FileStatus> statusesByExaminedFile = new HashMap<>();
+
+    /**
+     * The first status of each examined directory or link. It may change unless its time counts.
+     */
+    private final Map<Path, FileStatus> statusesByExaminedEntry = new HashMap<>();
+
+    private final Set<Path> writtenFiles = new HashSet<>();
     private final TimeUses timeUses = new TimeUses();
     private final Set<Path> recordedDirectories = new HashSet<>();
     private final Map<Path, FileStatus> statusesByRecordedEntry = new HashMap<>();
@@ -120,6 +137,7 @@ final class AccessRecorder {
     /** Call when {@code pid} has exited or has executed another program. */
     synchronized void endProgram(int pid) {
         timeUses.endThread(pid);
+        version += writtenFiles.isEmpty() ? 0 : 1;
     }
 
     /** Records the entry of {@code path} and {@code kinds}. Returns null unless it is external. */
@@ -130,6 +148,9 @@ final class AccessRecorder {
             recordEntry(file);
             for (DependencyKind kind : kinds) {
                 recordDigest(kind, file);
+                if (kind == DEPENDENCY_KIND_LISTING) {
+                    timeUses.addListing(file);
+                }
             }
         }
         return file;
@@ -139,7 +160,11 @@ final class AccessRecorder {
         Path file = recordLookup(pid, path, followsLink);
         if (file != null) {
             timeUses.addExamination(pid, file);
-            recordVersion(statusesByExaminedFile, file, readStatus(file));
+            FileStatus status = readStatus(file);
+            recordVersion(statusesByExaminedFile, file, status);
+            if (status.isDirectory() || status.isSymbolicLink()) {
+                statusesByExaminedEntry.putIfAbsent(file, status);
+            }
         }
     }
 
@@ -157,6 +182,7 @@ final class AccessRecorder {
         FileStatus status = statusesByReadFile.get(file);
         if (status != null) {
             timeUses.addExecution(file);
+            timeUses.addExecution(path);
             recordDigest(DEPENDENCY_KIND_PERMISSIONS, file);
             if ((status.mode() & SET_ID_BITS) != 0) {
                 markObstructed("run the setuid or setgid program " + file);
@@ -169,11 +195,15 @@ final class AccessRecorder {
         if (file == null || scope.isOwn(file)) {
             return;
         }
-        boolean isBytecode = PythonBytecode.isCachePath(file) && file.toString().endsWith(".pyc");
-        if (isBytecode && hasExaminedSource(pid, file)) {
+        boolean isBytecode =
+                PythonBytecode.isCachePath(file) && !file.endsWith(PythonBytecode.DIRECTORY_NAME);
+        if (isBytecode && isReplacedBySource(pid, file)) {
             recordDigest(DEPENDENCY_KIND_BYTECODE, file);
             recordRead(pid, PythonBytecode.getSourcePath(file));
         } else if (isBytecode || scope.isExternal(file)) {
+            if (isBytecode) {
+                timeUses.addRead(pid, PythonBytecode.getSourcePath(file));
+            }
             timeUses.addRead(pid, file);
             recordEntry(file);
             FileStatus status = readStatus(file);
@@ -191,9 +221,12 @@ final class AccessRecorder {
     }
 
     /** An import compares a cache entry with its source, but a direct execution does not. */
-    private boolean hasExaminedSource(int pid, Path entry) throws IOException {
-        return statusesByExaminedFile.containsKey(
-                resolvePath(pid, PythonBytecode.getSourcePath(entry), /* followsLink= */ true));
+    private boolean isReplacedBySource(int pid, Path entry) throws IOException {
+        FileStatus sourceStatus =
+                statusesByExaminedFile.get(
+                        resolvePath(
+                                pid, PythonBytecode.getSourcePath(entry), /* followsLink= */ true));
+        return sourceStatus != null && !PythonBytecode.canBeOutdated(entry, sourceStatus);
     }
 
     /** For a file that is opened for reading, and created if it is absent. */
@@ -235,7 +268,7 @@ final class AccessRecorder {
             if (!hasSucceeded) {
                 recordFailedWrite(file);
             } else if (truncates && Files.isRegularFile(file)) {
-                scope.addOwnPath(file);
+                addWrittenFile(file);
             } else {
                 markUnproven("its command has appended to or written into " + file);
             }
@@ -262,17 +295,11 @@ final class AccessRecorder {
      * and mkdtemp, which choose another name, and whose files are private.
      */
     @Nullable Completion recordCreation(int pid, Path path, boolean isPrivate) throws IOException {
-        return recordReplacement(
-                pid, path, /* needsAbsence= */ !(isPrivate && scope.isInTemporaryDirectory(path)));
-    }
-
-    @Nullable Completion recordReplacement(int pid, Path path, boolean needsAbsence)
-            throws IOException {
         Path file = resolveExternalPath(pid, path, /* followsLink= */ false);
         if (file == null) {
             return null;
         }
-        if (needsAbsence) {
+        if (!(isPrivate && scope.isInTemporaryDirectory(path))) {
             recordEntry(file);
         }
         return hasSucceeded -> {
@@ -282,6 +309,40 @@ final class AccessRecorder {
                 recordFailedWrite(file);
             }
         };
+    }
+
+    /** For the target of a rename. A directory replaces only an absent or empty one. */
+    @Nullable Completion recordReplacement(int pid, Path path, boolean needsAbsence)
+            throws IOException {
+        if (needsAbsence) {
+            return recordCreation(pid, path, /* isPrivate= */ false);
+        }
+        Path file = resolveExternalPath(pid, path, /* followsLink= */ false);
+        if (file == null) {
+            return null;
+        }
+        Dependencies earlierState = new Dependencies();
+        for (DependencyKind kind : List.of(DEPENDENCY_KIND_ENTRY, DEPENDENCY_KIND_LISTING)) {
+            digester.addCurrentDigest(earlierState, new DependencyKey(kind, file.toString()));
+        }
+        return hasSucceeded -> {
+            if (!hasSucceeded) {
+                recordFailedWrite(file);
+                return;
+            }
+            if (Files.isDirectory(file, NOFOLLOW_LINKS)) {
+                dependencies.addDependencies(earlierState);
+            }
+            addWrittenFile(file);
+        };
+    }
+
+    private void addWrittenFile(Path file) {
+        version++;
+        scope.addOwnPath(file);
+        if (!LOG_PATH.matcher(file.toString()).matches()) {
+            writtenFiles.add(file);
+        }
     }
 
     private void recordFailedWrite(Path file) throws IOException {
@@ -416,43 +477,94 @@ final class AccessRecorder {
         Dependencies result = new Dependencies();
         Map<Path, FileStatus> readStatuses;
         Map<Path, FileStatus> examinedStatuses;
-        Set<Path> timedFiles;
+        Map<Path, FileStatus> timedStatuses;
+        List<Path> finishedFiles;
         synchronized (this) {
             if (!ownPids.containsAll(examinedPids)) {
                 markUnproven("its command has examined another process in /proc");
             }
-            dependencies.listKeys().stream()
-                    .filter(key -> !scope.isOwn(Path.of(key.name())))
-                    .forEach(key -> digester.addCurrentDigest(dependencies, key));
-            result.addDependencies(dependencies);
+            if (timeUses.hasUsedClock()) {
+                markUnproven("its command has run date, whose result depends on the clock");
+            }
+            addLookups(result);
             if (usesTemporaryDirectory) {
                 digester.addCurrentDigest(
                         result,
                         new DependencyKey(DEPENDENCY_KIND_VARIABLE, PathScope.TEMPORARY_VARIABLE));
             }
-            timedFiles = timeUses.listFiles();
+            timedStatuses = selectTimedStatuses();
             readStatuses = new HashMap<>(statusesByReadFile);
             examinedStatuses = new HashMap<>(statusesByExaminedFile);
+            finishedFiles = timeUses.hasRunningProgram() ? List.of() : List.copyOf(writtenFiles);
         }
-        examinedStatuses.forEach(
+        examinedStatuses.forEach((file, status) -> addFile(result, file, status));
+        timedStatuses.forEach(
                 (file, status) -> {
-                    if (!timedFiles.contains(file)) {
-                        addFile(result, file, status);
-                    } else {
-                        addFile(
-                                result,
-                                file,
-                                status,
-                                DEPENDENCY_KIND_SIZE,
-                                DEPENDENCY_KIND_LINK_COUNT,
-                                DEPENDENCY_KIND_MODIFICATION_TIME);
+                    if (status.isRegularFile()) {
+                        addFile(result, file, status, DEPENDENCY_KIND_SIZE);
                     }
+                    addFile(
+                            result,
+                            file,
+                            status,
+                            DEPENDENCY_KIND_LINK_COUNT,
+                            DEPENDENCY_KIND_MODIFICATION_TIME);
                 });
+        for (Path file : finishedFiles) {
+            if (Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+                digester.addCurrentDigest(
+                        result,
+                        new DependencyKey(DEPENDENCY_KIND_WRITTEN_CONTENT, file.toString()));
+            }
+        }
         readStatuses.forEach(
                 (file, status) -> addFile(result, file, status, DEPENDENCY_KIND_CONTENT));
         digester.addEnvironment(result);
         lastSnapshot = new Snapshot(currentVersion, result, readStatuses);
         return result;
+    }
+
+    /**
+     * Adds what was recorded before the accesses, if it still holds. An absent path can be a secret
+     * that a program has tested, so it is hashed.
+     */
+    private void addLookups(Dependencies result) {
+        Set<DependencyKey> hashedKeys = new HashSet<>();
+        List<DependencyKey> keys =
+                dependencies.listKeys().stream()
+                        .filter(key -> !scope.isOwn(Path.of(key.name())))
+                        .toList();
+        Set<Path> absentPaths = new HashSet<>();
+        for (DependencyKey key : keys) {
+            Path path = Path.of(key.name());
+            FileStatus status = statusesByRecordedEntry.get(path);
+            if (status != null
+                    && !status.exists()
+                    && hashedKeys.add(key)
+                    && absentPaths.add(path)) {
+                digester.addAbsence(result, path);
+            }
+        }
+        // This comes last, so that it notices a file that has appeared before its hash was added.
+        keys.forEach(key -> digester.addCurrentDigest(dependencies, key));
+        result.addDependencies(dependencies, key -> !hashedKeys.contains(key));
+    }
+
+    private Map<Path, FileStatus> selectTimedStatuses() {
+        Map<Path, FileStatus> statuses = new HashMap<>(statusesByExaminedEntry);
+        statuses.putAll(statusesByReadFile);
+        statuses.putAll(statusesByExaminedFile);
+        statuses.keySet().retainAll(Set.copyOf(timeUses.selectPaths(statuses, this::isOnlyPassed)));
+        return statuses;
+    }
+
+    private boolean isOnlyPassed(Path directory) {
+        return recordedDirectories.contains(directory)
+                || scope.isWorkerSpecific(directory)
+                || scope.isTemporaryDirectory(directory)
+                || DIRECTORY_VARIABLES.stream()
+                        .map(digester.getVariables()::get)
+                        .anyMatch(directory.toString()::equals);
     }
 
     private static boolean areUnchanged(Map<Path, FileStatus> statusesByFile) {

@@ -66,9 +66,11 @@ final class PathScope {
 
     boolean isInTemporaryDirectory(Path path) {
         Path parent = path.getParent();
-        return parent != null
-                && (parent.equals(temporaryDirectory)
-                        || STANDARD_TEMPORARY_DIRECTORIES.contains(parent));
+        return parent != null && isTemporaryDirectory(parent);
+    }
+
+    boolean isTemporaryDirectory(Path path) {
+        return path.equals(temporaryDirectory) || STANDARD_TEMPORARY_DIRECTORIES.contains(path);
     }
 
     /** Returns whether the command can have derived {@code path} from TMPDIR. */

@@ -2,48 +2,111 @@ package io.spotline.execution.trace;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.spotline.execution.external.FileStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
- * Finds the files whose modification time a command can have used. Nearly all programs get the
- * times of the files that they read, and new workers have other times. So a time counts only if a
- * program examines the file without reading it, as find, make and test do. A shell examines each
- * executable too, so an executed file's time does not count.
+ * Finds the files whose modification time a command can have used: those whose status a program
+ * gets by name. Installed software is excepted, because shells and interpreters examine all that
+ * they load, and new workers install it at other times. The status of a descriptor is not observed,
+ * because nearly every program gets it for each file that it opens.
  */
 final class TimeUses {
-    private static final String GROUP_LABEL = "\nTgid:\t";
+    private static final Pattern SOFTWARE_PATH =
+            Pattern.compile(
+                    "/(etc|usr|s?bin|lib(64)?)(/.*)?"
+                            + "|.*/lib(64)?/(python[\\d.]*|perl5?|R|ruby|jvm|node_modules)(/.*)?"
+                            + "|.*(\\.(pyc?|p[lm]|R|rb|js|sh|awk|jar|class|so(\\.\\d+)*)|/pyvenv\\.cfg)",
+                    Pattern.DOTALL);
+
+    /** These examine the files that they read, but the times affect at most a warning. */
+    private static final Set<String> TIME_INDEPENDENT_NAMES =
+            Set.of("sort", "bwa", "samtools", "bcftools", "tabix");
+
+    /** These copy the time of an open file into their output, unless they decompress it. */
+    private static final Set<String> COMPRESSOR_NAMES = Set.of("gzip", "pigz");
+
+    private static final Pattern COMPRESSED_PATH = Pattern.compile(".*\\.[bt]?gz", Pattern.DOTALL);
+
+    /** Other programs read the clock without a system call, and most only for their logs. */
+    private static final String CLOCK_PROGRAM_NAME = "date";
 
     /** The accesses of a process since it has executed its program. */
     private static final class Program {
+        final String name;
         final Set<Path> examinedFiles = new HashSet<>();
-        final Set<Path> readFiles = new HashSet<>();
+        final Set<Path> loadedFiles = new HashSet<>();
 
-        void addUnreadFiles(Set<Path> files) {
-            examinedFiles.stream().filter(file -> !readFiles.contains(file)).forEach(files::add);
+        Program(String name) {
+            this.name = name;
+        }
+
+        void addTimedFiles(Set<Path> files) {
+            examinedFiles.stream().filter(file -> !loadedFiles.contains(file)).forEach(files::add);
         }
     }
 
     private final Map<Integer, Program> programsByThreadId = new HashMap<>();
     private final Map<Integer, Program> programsByProcessId = new HashMap<>();
-    private final Set<Path> unreadFiles = new HashSet<>();
+    private final Set<Path> timedFiles = new HashSet<>();
     private final Set<Path> executedFiles = new HashSet<>();
+    private final Set<Path> listedDirectories = new HashSet<>();
+
+    /** The ancestors of the software that has been loaded. */
+    private final Set<Path> softwareDirectories = new HashSet<>();
+
+    private boolean hasUsedClock;
+
+    private static boolean isSoftware(Path path) {
+        return SOFTWARE_PATH.matcher(path.toString()).matches();
+    }
 
     void addExamination(int threadId, Path file) throws IOException {
         getProgram(threadId).examinedFiles.add(file);
     }
 
     void addRead(int threadId, Path file) throws IOException {
-        getProgram(threadId).readFiles.add(file);
+        Program program = getProgram(threadId);
+        if (isSoftware(file)) {
+            program.loadedFiles.add(file);
+            addSoftwareDirectories(file);
+        } else if (TIME_INDEPENDENT_NAMES.contains(program.name)) {
+            program.loadedFiles.add(file);
+        } else {
+            addCompressorInput(program, file);
+        }
     }
 
+    private static void addCompressorInput(Program program, Path file) {
+        if (COMPRESSOR_NAMES.contains(program.name)
+                && !COMPRESSED_PATH.matcher(file.toString()).matches()) {
+            program.examinedFiles.add(file);
+        }
+    }
+
+    private void addSoftwareDirectories(Path file) {
+        Path directory = file.getParent();
+        while (directory != null && softwareDirectories.add(directory)) {
+            directory = directory.getParent();
+        }
+    }
+
+    /** {@code file} is a program, or the link by which it is started. */
     void addExecution(Path file) {
         executedFiles.add(file);
+    }
+
+    void addListing(Path directory) {
+        listedDirectories.add(directory);
     }
 
     /** Call when the thread has exited or has executed another program. */
@@ -51,26 +114,70 @@ final class TimeUses {
         programsByThreadId.remove(threadId);
         Program program = programsByProcessId.remove(threadId);
         if (program != null) {
-            program.addUnreadFiles(unreadFiles);
+            program.addTimedFiles(timedFiles);
         }
     }
 
-    Set<Path> listFiles() {
-        Set<Path> files = new HashSet<>(unreadFiles);
-        programsByProcessId.values().forEach(program -> program.addUnreadFiles(files));
-        files.removeAll(executedFiles);
-        return files;
+    boolean hasUsedClock() {
+        return hasUsedClock;
+    }
+
+    /** This JVM is none, although it reads files on the command's behalf. */
+    boolean hasRunningProgram() {
+        long ownId = ProcessHandle.current().pid();
+        return programsByProcessId.keySet().stream().anyMatch(processId -> processId != ownId);
+    }
+
+    /**
+     * Returns those of {@code statusesByPath} whose times count.
+     *
+     * @param isOnlyPassed holds for a directory that the command may have examined only to reach
+     *     another path
+     */
+    List<Path> selectPaths(Map<Path, FileStatus> statusesByPath, Predicate<Path> isOnlyPassed) {
+        Set<Path> paths = new HashSet<>(timedFiles);
+        programsByProcessId.values().forEach(program -> program.addTimedFiles(paths));
+        paths.removeAll(executedFiles);
+        return paths.stream()
+                .filter(
+                        path -> {
+                            FileStatus status = statusesByPath.get(path);
+                            return status != null
+                                    && (status.isRegularFile() || !isSoftware(path))
+                                    && (!status.isDirectory() || isTimed(path, isOnlyPassed));
+                        })
+                .toList();
+    }
+
+    /** A command can choose among the entries of a listing by their times, and then enter one. */
+    private boolean isTimed(Path directory, Predicate<Path> isOnlyPassed) {
+        return listedDirectories.contains(directory.getParent())
+                ? !softwareDirectories.contains(directory)
+                : !listedDirectories.contains(directory) && !isOnlyPassed.test(directory);
     }
 
     private Program getProgram(int threadId) throws IOException {
         Program program = programsByThreadId.get(threadId);
         if (program == null) {
-            String status = Files.readString(Path.of("/proc/" + threadId, "status"), ISO_8859_1);
-            int index = status.indexOf(GROUP_LABEL) + GROUP_LABEL.length();
-            int processId = Integer.parseInt(status, index, status.indexOf('\n', index), 10);
-            program = programsByProcessId.computeIfAbsent(processId, _ -> new Program());
+            Path directory = Path.of("/proc/" + threadId);
+            String status = "\n" + Files.readString(directory.resolve("status"), ISO_8859_1);
+            program =
+                    programsByProcessId.computeIfAbsent(
+                            Integer.parseInt(findField(status, "Tgid")),
+                            _ -> new Program(findField(status, "Name")));
             programsByThreadId.put(threadId, program);
+            hasUsedClock |= program.name.equals(CLOCK_PROGRAM_NAME);
+            Path input = directory.resolve("fd/0");
+            if (COMPRESSOR_NAMES.contains(program.name) && Files.isRegularFile(input)) {
+                addCompressorInput(program, Files.readSymbolicLink(input));
+            }
         }
         return program;
+    }
+
+    private static String findField(String status, String name) {
+        String label = "\n" + name + ":\t";
+        int index = status.indexOf(label) + label.length();
+        return status.substring(index, status.indexOf('\n', index));
     }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which changes of the machine invalidate the record of a script. */
 @Timeout(60)
@@ -74,7 +75,9 @@ class CommandObserverTest {
                 "python3 -c 'import threading, pathlib; threading.Thread(target=lambda: print((pathlib.Path.home() / \"data/current\").read_text())).start()'"
             })
     void noticesAnEditOfAFile(String script) throws Exception {
-        assertThat(checkChangeIsNoticed(script, "echo 2 >data/panel_1.txt"))
+        String edit = "F=data/panel_1.txt; T=$(stat -c %y $F); echo 2 >$F; touch -d \"$T\" $F";
+
+        assertThat(checkChangeIsNoticed(script, edit))
                 .isEqualTo("the content of %s/data/panel_1.txt has changed", scripts.root);
     }
 
@@ -93,6 +96,16 @@ class CommandObserverTest {
                 "cat ~/data/current; stat -Lc %Y ~/data/current -> touch -d yesterday data/current",
                 "find ~/data -name '*_?.txt' -newermt 2001-01-01 | xargs cat -> touch -d 2000-01-01 data/panel_1.txt",
                 "test ~/data/panel_2.txt -ot ~/data/current || exec cat ~/data/panel_?.txt -> touch -d tomorrow data/current",
+                "python3 -c 'import glob, os; print(open(max(glob.glob(os.environ[\"ROOT\"] + \"/data/p*\"), key=os.path.getmtime)).read(), [open(f).read() for f in sorted(glob.glob(os.environ[\"ROOT\"] + \"/data/p*\"))])' -> touch -d tomorrow data/panel_1.txt",
+                "tar -C ~/data -c panel_1.txt | md5sum -> touch -d yesterday data/current",
+                "cp -p ~/data/current copy; stat -c %Y copy -> touch -d yesterday data/current",
+                "gzip -c ~/data/current | md5sum -> touch -d yesterday data/current",
+                "gzip <~/data/current | md5sum -> touch -d yesterday data/current",
+                "find ~/data -type l -printf %T@ -> touch -hd yesterday data/current",
+                "find ~/python -mindepth 1 -type d -printf %T@ -> touch -d yesterday python/lab",
+                "perl -e 'print((stat \"$ENV{ROOT}/logs\")[3])' -> mkdir logs/more",
+                "perl -e 'mkdir \"$ENV{ROOT}/own$$\"; print rename(\"$ENV{ROOT}/own$$\", \"$ENV{ROOT}/shared\"), \"\"; rmdir \"$ENV{ROOT}/own$$\" or rmdir \"$ENV{ROOT}/shared\"' -> mkdir -p shared/taken",
+                "test -L ~/data/new && echo link -> ln -s absent data/new",
                 "stat -c %Y - <~/data/current -> touch -d yesterday data/current",
                 "stat -c %i ~/bin/tool -> cp -p bin/tool copy; mv copy bin/tool",
                 "stat -c %h ~/data/panel_1.txt -> ln data/panel_1.txt logs",
@@ -141,6 +154,29 @@ class CommandObserverTest {
     }
 
     @Test
+    void noticesTheDeletionOfOutdatedBytecode() throws Exception {
+        String timeChange = "touch -d 2001-01-01 python/lab/model.py";
+        scripts.changeFiles(
+                timeChange
+                        + "; python3 -m compileall -q --invalidation-mode timestamp python"
+                        + "; echo DEPTH = 2 >python/lab/model.py; "
+                        + timeChange);
+
+        checkChangeIsNoticed(
+                "python3 -B -c 'import lab; print(lab.model.DEPTH)'",
+                "rm -r python/lab/__pycache__");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"table.pyc.txt", "table.cpython-311.pyc.1"})
+    void noticesAnEditOfDataAmongBytecode(String name) throws Exception {
+        String file = "data/__pycache__/" + name;
+        scripts.changeFiles("mkdir data/__pycache__; echo 1 >" + file);
+
+        checkChangeIsNoticed("cat ~/" + file, "echo 2 >" + file);
+    }
+
+    @Test
     void noticesBytecodeThatIsRunDirectly() throws Exception {
         String compilation = "python3 -m compileall -fq config";
         scripts.changeFiles(
@@ -156,6 +192,8 @@ class CommandObserverTest {
                 "echo 2 >~/bin/tool; ~/bin/tool -> chmod -x bin/tool",
                 "echo 1 >~/logs/a; stat -c %a ~/logs/a -> chmod 600 logs/a",
                 "echo 1 >~/logs/a -> chmod 444 logs/a",
+                "echo 1 >~/data/calls.txt -> echo 2 >data/calls.txt",
+                "echo 1 >calls; perl -e 'rename \"calls\", \"$ENV{ROOT}/data/calls.txt\"' -> echo 2 >data/calls.txt",
                 "echo 1 >~/logs/a; cat ~/logs/a -> ln -sf /dev/null logs/a",
                 "echo 2 >~/logs/a; cat ~/data/current -> ln -f data/panel_1.txt logs/a",
                 "test ~/data/panel_1.txt -ef ~/data/panel_2.txt -> ln data/panel_2.txt logs/a"
@@ -200,8 +238,9 @@ class CommandObserverTest {
     @ValueSource(
             strings = {
                 "echo $USER on $HOSTNAME >&2; sort ~/data/current # ~/data/panel_2.txt",
-                "echo start >~/logs/progress.txt; mkdir -p ~/logs; date >~/logs/$$",
-                "date >~/logs/temporary; cat ~/logs/temporary",
+                "echo start >~/logs/progress.txt; mkdir -p ~/logs; echo $$ >~/logs/$$",
+                "echo $$ >~/logs/temporary; cat ~/logs/temporary",
+                "echo $$ >~/data/scratch.$$; gzip <~/data/scratch.$$ | zcat",
                 "F=$(mktemp); echo 1 >>$F; cat $F; rm $F",
                 "D=$(mktemp -d); cat ~/data/current >$D/copy; mkfifo $D/fifo; ls -l $D; rm -r $D",
                 "diff <(cat ~/data/current) /dev/stdin; head -c1 /dev/urandom /proc/meminfo; nproc",
@@ -225,7 +264,7 @@ class CommandObserverTest {
     @Test
     void temporaryDirectoryCountsOnlyForAFileThatWasInIt() throws Exception {
         scripts.variables.put("TMPDIR", scripts.root + "/config");
-        Trace writer = scripts.traceScript("date >$(mktemp); test -w $TMPDIR");
+        Trace writer = scripts.traceScript("echo $$ >$(mktemp); test -w $TMPDIR");
         Trace reader = scripts.traceScript("cat $TMPDIR/settings.env");
 
         scripts.variables.put("TMPDIR", scripts.root + "/logs");
@@ -247,6 +286,7 @@ class CommandObserverTest {
             quoteCharacter = '`',
             value = {
                 "cat ~/data/current; echo 2 >~/data/current -> changed while it was in use",
+                "awk -v now=$(date +%s) 1 -> depends on the clock",
                 "echo 1 >>~/logs/count -> appended to",
                 "chmod 644 ~/data/current; wc -l ~/data/current -> after modifying it",
                 "mv ~/data/panel_2.txt . -> moved or deleted",
@@ -301,6 +341,37 @@ class CommandObserverTest {
         assertThat(scripts.traceScript("test -e /" + secret).dependencies().getUnprovenReason())
                 .contains("credential")
                 .doesNotContain(secret);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"test -f $KEY", "cat ~$KEY", "ls -l $KEY/more", "test -r $KEY; $KEY"})
+    void storesNoSecretThatIsUsedAsAPath(String script) throws Exception {
+        scripts.variables.put("KEY", "/Zq8x1/Yp7w0");
+
+        Trace trace = scripts.traceScript(script);
+
+        assertThat(scripts.findDifference(trace)).isEmpty();
+        assertThat(trace.dependencies().createRecord().toString()).doesNotContain("Zq8x1", "Yp7w0");
+    }
+
+    @Test
+    @ExpectedToFail("Nearly every program reads the clock, and does so without a system call")
+    void noticesThatAProgramReadsTheClock() throws Exception {
+        checkChangeIsNoticed("perl -e 'print time'", "sleep 1");
+    }
+
+    @Test
+    @ExpectedToFail("Nearly every program gets the status of each file that it opens")
+    void noticesTheTimeOfAnOpenFile() throws Exception {
+        checkChangeIsNoticed(
+                "perl -e 'print((stat STDIN)[9])' <~/data/current",
+                "touch -d yesterday data/current");
+    }
+
+    @Test
+    void namesAProgramThatHasAppeared() throws Exception {
+        assertThat(checkChangeIsNoticed("command -v aligner", "cp bin/tool bin/aligner"))
+                .contains(scripts.root + "/bin/aligner");
     }
 
     /** Returns the difference, and checks that {@code change} does alter the script's output. */

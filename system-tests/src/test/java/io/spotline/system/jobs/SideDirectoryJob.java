@@ -4,7 +4,7 @@ import io.spotline.api.Command;
 import io.spotline.api.Job;
 import io.spotline.api.Pipeline;
 
-/** Writes the path and the size of each file in {@code directory}, and a line with the time. */
+/** Writes the path and the size of each file in {@code directory}, and a random line. */
 public final class SideDirectoryJob implements Job {
     @Override
     public void define(Pipeline pipeline) {
@@ -12,7 +12,7 @@ public final class SideDirectoryJob implements Job {
                 Command.create(
                                 "sh",
                                 "-c",
-                                "cat >/dev/null; find ref -type f -printf '%p %s\\n'; date +time=%s%N")
+                                "cat >/dev/null; find ref -type f -printf '%p %s\\n'; echo random=$(cat /proc/sys/kernel/random/uuid)")
                         .withSideDirectory(pipeline.getArgument("directory"), "ref")
                         .withNondeterministicOutput();
         pipeline.range(1).pipe(command, String::valueOf).writeText("lines", line -> line);
