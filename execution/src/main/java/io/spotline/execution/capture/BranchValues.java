@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.protocol.message.BranchDigests;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Digests what the functions of branches capture. A value that many branches share is read once.
@@ -11,12 +12,13 @@ import java.util.List;
  * defineBranch}.
  */
 public final class BranchValues {
+    private final JobClasses classes;
     private final ValueShapes shapes;
     private final ValueDigester digester;
     private final ValueDigester libraryDigester;
 
     public BranchValues(Class<?> jobClass) {
-        JobClasses classes = new JobClasses(jobClass);
+        classes = new JobClasses(jobClass);
         shapes = new ValueShapes(classes, false);
         digester = new ValueDigester(shapes);
         libraryDigester = new ValueDigester(new ValueShapes(classes, true));
@@ -31,6 +33,14 @@ public final class BranchValues {
                         shapes.hasOmittedFields()
                                 ? digestFunctions(libraryDigester, operators)
                                 : valueDigest);
+    }
+
+    /** Digests the present state of {@code value}, or returns nothing if that cannot be read. */
+    public OptionalLong digestCurrentState(Object value) {
+        long digest = new ValueDigester(new ValueShapes(classes, false)).digestValue(value).value();
+        return digest == ValueDigester.UNKNOWN_DIGEST
+                ? OptionalLong.empty()
+                : OptionalLong.of(digest);
     }
 
     /** Returns whether the two definitions are known to capture different values. */

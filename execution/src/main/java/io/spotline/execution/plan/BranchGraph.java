@@ -109,6 +109,7 @@ final class BranchGraph {
                                 List.of(),
                                 "shared " + origin.nodeIndex,
                                 origin.name);
+                node.contentSignature = "shared";
             }
             importsByOrigin.put(origin, node);
         }

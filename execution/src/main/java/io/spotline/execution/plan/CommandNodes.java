@@ -19,6 +19,14 @@ final class CommandNodes {
     static final String SIDE_FILE_TYPE_DESCRIPTION =
             "io.spotline.execution.pipe.SideFiles$Chunk[fileName java.lang.String String +, isFirst boolean boolean +, bytes [B byte[] +]";
 
+    /** {@code function} is empty, or describes the batch function that the command runs. */
+    record Description(Command command, String function) {
+        @Override
+        public String toString() {
+            return formatCommand(command) + function;
+        }
+    }
+
     private CommandNodes() {}
 
     /** Returns the parents of a command's node: {@code input}, and its side files if it has any. */
@@ -53,11 +61,15 @@ final class CommandNodes {
         return ((GraphDataset<?>) Objects.requireNonNull(sideFiles)).node;
     }
 
+    /** Returns the parameter of a command's node. */
+    static Description describeCommand(Command command) {
+        return new Description(command, "");
+    }
+
     /**
-     * Returns what affects the output, for the fingerprint. The text is that of earlier releases,
-     * whose unfinished jobs have it in their fingerprints.
+     * The text is that of earlier releases, whose unfinished jobs have it in their fingerprints.
      */
-    static String describeCommand(Command command) {
+    private static String formatCommand(Command command) {
         return "Command[arguments="
                 + command.arguments()
                 + ", sideFileGlobs="

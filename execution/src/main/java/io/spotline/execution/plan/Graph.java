@@ -128,24 +128,31 @@ final class Graph {
                 kind
                         + " at "
                         + (currentBranch == null ? findCallSite() : addCallSite(currentBranch));
+        Node node;
         if (currentBranch != null) {
-            return currentBranch.addNode(operation, recordType, parents, signature, name);
+            node = currentBranch.addNode(operation, recordType, parents, signature, name);
+        } else {
+            node = new Node(nodes.size(), operation, recordType, parents, signature, name);
+            nodes.add(node);
         }
-        Node node = new Node(nodes.size(), operation, recordType, parents, signature, name);
-
-        nodes.add(node);
+        node.contentSignature =
+                Signatures.encodeValue(listSignatureValues(kind, recordType, parameters));
         return node;
     }
 
     String formatSignature(String kind, Class<?> recordType, Object... parameters) {
-        StringBuilder signature =
-                new StringBuilder(kind).append(' ').append(describeType(recordType));
+        return listSignatureValues(kind, recordType, parameters).stream()
+                .map(String::valueOf)
+                .collect(Collectors.joining(" "));
+    }
+
+    private List<Object> listSignatureValues(
+            String kind, Class<?> recordType, Object... parameters) {
+        List<Object> values = new ArrayList<>(List.of(kind, describeType(recordType)));
         for (Object parameter : parameters) {
-            signature
-                    .append(' ')
-                    .append(parameter instanceof Class<?> type ? describeType(type) : parameter);
+            values.add(parameter instanceof Class<?> type ? describeType(type) : parameter);
         }
-        return signature.toString();
+        return values;
     }
 
     <R> GraphDataset<R> addDataset(

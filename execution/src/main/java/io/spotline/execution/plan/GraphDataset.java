@@ -185,7 +185,7 @@ final class GraphDataset<T> implements Dataset<T> {
                         new Operation.Narrow(factory, Operation.State.PER_BATCH),
                         resultType,
                         CommandNodes.addSideFiles(graph, node, command),
-                        CommandNodes.describeCommand(command) + function.describeFunction());
+                        new CommandNodes.Description(command, function.describeFunction()));
         // The report advises smaller batches only if the job has not chosen their size.
         results.node.command =
                 python.batchRowCount() == Integer.MAX_VALUE ? python.interpreter() : command;
@@ -307,7 +307,7 @@ final class GraphDataset<T> implements Dataset<T> {
         LineFormat<T> format = LineFormat.createTsvFormat(type, tsvOptions);
         graph.addLineFormat(format);
         addTextSink("writeTsv", outputName, options.getFileSuffix(".tsv"), format, options)
-                .addFunctions(tsvOptions.toString());
+                .addOptions(tsvOptions);
     }
 
     @Override
@@ -387,6 +387,7 @@ final class GraphDataset<T> implements Dataset<T> {
                                 List.of(node, table.dataset.node),
                                 table.shuffle.nodeIndex)
                         .addFunctions(table.shuffle.functions.toArray());
+        result.node.contentSignature = graph.formatSignature(kind, result.type);
         result.node.tableShuffle = table.shuffle;
         return result;
     }

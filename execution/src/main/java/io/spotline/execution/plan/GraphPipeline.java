@@ -107,7 +107,9 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T extends Record> Dataset<T> readCsv(String glob, Class<T> type, CsvOptions options) {
-        return addFileSource(glob, createCsvFormat(type, options)).addFunctions(options.toString());
+        GraphDataset<T> dataset = addFileSource(glob, createCsvFormat(type, options));
+        dataset.node.addOptions(options);
+        return dataset;
     }
 
     @Override

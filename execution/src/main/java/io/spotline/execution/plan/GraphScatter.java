@@ -109,6 +109,10 @@ final class GraphScatter<T, B extends @Nullable Object> implements Branches<B> {
                 .build();
     }
 
+    List<T> getItems() {
+        return items;
+    }
+
     List<String> getNames() {
         return names;
     }

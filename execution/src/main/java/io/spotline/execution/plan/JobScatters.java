@@ -10,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,12 @@ final class JobScatters {
     private final @Nullable BranchValues values;
     private final SequencedMap<Integer, DefinedBranch> branchesByIndex =
             new LinkedHashMap<>(16, 0.75f, true);
+
+    /** On a worker, the state of the scatters' items before the first task. */
+    private OptionalLong initialItemsDigest = OptionalLong.empty();
+
+    private BooleanSupplier hasSubmittedState = () -> false;
+    private boolean hasChangedSharedState;
 
     /** {@code values} is null for a job that runs only in this process. */
     JobScatters(
@@ -118,6 +126,37 @@ final class JobScatters {
         }
     }
 
+    /**
+     * Call on a worker before its first task.
+     *
+     * @param hasSubmittedState whether the values outside branches are known to be as submitted
+     */
+    void observeSharedState(BooleanSupplier hasSubmittedState) {
+        this.hasSubmittedState = hasSubmittedState;
+        initialItemsDigest = digestItems();
+    }
+
+    private OptionalLong digestItems() {
+        return values == null
+                ? OptionalLong.empty()
+                : values.digestCurrentState(
+                        graph.getScatters().stream().map(GraphScatter::getItems).toList());
+    }
+
+    /**
+     * Returns whether a task can have caused the {@code digests} of {@code plan}, by changing an
+     * object that branches share, such as a cache.
+     */
+    private boolean canBeChangedByTask(BranchPlan plan, BranchDigests digests) {
+        hasChangedSharedState =
+                hasChangedSharedState
+                        || initialItemsDigest.isEmpty()
+                        || !initialItemsDigest.equals(digestItems())
+                        || !hasSubmittedState.getAsBoolean()
+                        || !digests.equals(digestBranch(plan));
+        return hasChangedSharedState;
+    }
+
     private BranchDigests digestBranch(BranchPlan plan) {
         return (values == null ? BranchDigests.newBuilder() : values.digestValues(plan.operators()))
                 .setPlanDigest(plan.planDigest())
@@ -127,8 +166,6 @@ final class JobScatters {
     /**
      * Returns the branch of {@code task}.
      *
-     * @param hasStartedTask whether a task of the job may have changed an object that branches
-     *     share, such as a cache, so that other values prove nothing
      * @param releaseTables receives each key that no cached branch has any more
      * @throws IllegalArgumentException if the branch differs from its submission
      */
@@ -141,7 +178,8 @@ final class JobScatters {
         BranchPlan plan = planBranch(task.getBranchIndex());
         BranchDigests digests = digestBranch(plan);
         if (digests.getPlanDigest() != task.getDigests().getPlanDigest()
-                || (!hasStartedTask && BranchValues.differInValues(digests, task.getDigests()))) {
+                || (BranchValues.differInValues(digests, task.getDigests())
+                        && !(hasStartedTask && canBeChangedByTask(plan, digests)))) {
             throw new IllegalArgumentException(
                     ("The branch \"%s\" has other operators or captures other values on a worker than at submission."
                                     + " defineBranch must depend only on its item and on what Job.define has computed, and must have no side effect")

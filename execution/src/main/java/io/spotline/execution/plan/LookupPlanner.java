@@ -68,7 +68,7 @@ final class LookupPlanner {
                         node.operation,
                         PartitionedLookup.Response.class,
                         List.of(),
-                        node.signature,
+                        node.contentSignature,
                         node.name);
         StageBuilder responses = new StageBuilder(join, lookup.createResponseReader());
         responses.stage.setLookupStep(LookupStep.LOOKUP_STEP_RESPONSES);

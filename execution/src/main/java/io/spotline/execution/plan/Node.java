@@ -19,6 +19,8 @@ final class Node {
     final List<Node> parents;
     // The kind, types and parameters of the operator, for the fingerprint.
     final String signature;
+    // The same for the identities of stages: unambiguous, and without the indexes of other nodes.
+    String contentSignature;
     // Starts with the types of the parents' records and keys.
     final List<Object> functions = new ArrayList<>();
     String name;
@@ -50,6 +52,7 @@ final class Node {
         this.recordType = recordType;
         this.parents = parents;
         this.signature = signature;
+        contentSignature = signature;
         this.name = name;
         // A function can reach the code of its arguments through an interface or a library.
         for (Node parent : parents) {
@@ -66,5 +69,11 @@ final class Node {
      */
     void addFunctions(Object... newFunctions) {
         Collections.addAll(functions, newFunctions);
+    }
+
+    /** Registers options that {@link #signature} lacks. */
+    void addOptions(Record options) {
+        addFunctions(options.toString());
+        contentSignature += Signatures.encodeValue(options);
     }
 }

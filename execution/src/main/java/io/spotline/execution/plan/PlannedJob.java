@@ -18,6 +18,7 @@ import io.spotline.plan.ConditionalStages;
 import io.spotline.plan.Positions;
 import io.spotline.plan.TaskStages;
 import io.spotline.protocol.Releases;
+import io.spotline.protocol.message.CapturedState;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.JobDefinition;
@@ -39,6 +40,11 @@ import java.util.function.UnaryOperator;
 
 /** A job's stages with their code. User code runs with the job's context class loader. */
 public final class PlannedJob implements LoadedJob {
+    /**
+     * {@code isVerified} is false if the stage's branch may capture other values than submitted.
+     */
+    private record DefinedStage(PlannedStage plan, boolean isVerified) {}
+
     private final List<PlannedStage> stages;
     private final JobScatters scatters;
     private final StageGraph stageGraph;
@@ -155,6 +161,7 @@ public final class PlannedJob implements LoadedJob {
                     } catch (IllegalArgumentException difference) {
                         throw new DefinitionMismatchException(difference);
                     }
+                    scatters.observeSharedState(() -> hasSubmittedState(job, graph, start));
 
                     // The tasks report the side outputs that the leader expects.
                     stageGraph
@@ -177,6 +184,20 @@ public final class PlannedJob implements LoadedJob {
                     unverifiedOperatorNames);
         } finally {
             replaceContextClassLoader(previousLoader);
+        }
+    }
+
+    private static boolean hasSubmittedState(Job job, Graph graph, JobStart start) {
+        CapturedState state = start.getGraph().getCapturedState();
+        try {
+            return state.getReleaseName().equals(Releases.CURRENT.getName())
+                    && CapturedValues.checkState(
+                                    job.getClass(),
+                                    Graph.listOperatorFunctions(graph.listNodes()),
+                                    state)
+                            .isEmpty();
+        } catch (IllegalArgumentException _) {
+            return false;
         }
     }
 
@@ -217,12 +238,12 @@ public final class PlannedJob implements LoadedJob {
     @Override
     public PartitionInfo runTask(TaskSpec task, TaskEnvironment environment)
             throws TaskFailedException {
-        PlannedStage stage = findStage(task);
-        boolean isVerified = !task.hasBranch() || findBranch(task).isVerified();
+        DefinedStage defined = findStage(task);
+        PlannedStage stage = defined.plan();
         OperatorDigests digests = digestsOperators ? new OperatorDigests(stage.stage()) : null;
         PartitionInfo result =
                 runInContext(
-                                stage,
+                                defined,
                                 task,
                                 environment,
                                 context ->
@@ -233,13 +254,17 @@ public final class PlannedJob implements LoadedJob {
                                                         : digests::interceptOutput))
                         .endTask();
         return markUnverifiedOperator(
-                digests == null ? result : digests.addDigests(result), stage, isVerified);
+                digests == null ? result : digests.addDigests(result), stage, defined.isVerified());
     }
 
-    private PlannedStage findStage(TaskSpec task) throws TaskFailedException {
-        return task.hasBranch()
-                ? findBranch(task).plan().stages().get(task.getBranch().getShapeStageIndex())
-                : stages.get(task.getKey().getStageIndex());
+    private DefinedStage findStage(TaskSpec task) throws TaskFailedException {
+        if (!task.hasBranch()) {
+            return new DefinedStage(stages.get(task.getKey().getStageIndex()), true);
+        }
+        JobScatters.DefinedBranch branch = findBranch(task);
+        return new DefinedStage(
+                branch.plan().stages().get(task.getBranch().getShapeStageIndex()),
+                branch.isVerified());
     }
 
     private JobScatters.DefinedBranch findBranch(TaskSpec task) throws TaskFailedException {
@@ -276,15 +301,15 @@ public final class PlannedJob implements LoadedJob {
 
     @Override
     public void scanSource(TaskSpec task, TaskEnvironment environment) throws TaskFailedException {
-        PlannedStage stage = findStage(task);
-        runInContext(stage, task, environment, stage::scanSource).endTask();
+        DefinedStage stage = findStage(task);
+        runInContext(stage, task, environment, stage.plan()::scanSource).endTask();
     }
 
     @Override
     public long countPositions(TaskSpec task, TaskEnvironment environment)
             throws TaskFailedException {
-        PlannedStage stage = findStage(task);
-        DivisionPlan division = Objects.requireNonNull(stage.division());
+        DefinedStage stage = findStage(task);
+        DivisionPlan division = Objects.requireNonNull(stage.plan().division());
         TaskSpec emptyTask =
                 task.toBuilder()
                         .setRange(Positions.createRange(Positions.END, Positions.END))
@@ -294,7 +319,7 @@ public final class PlannedJob implements LoadedJob {
                         stage,
                         emptyTask,
                         environment,
-                        counting -> stage.countPositions(counting, division));
+                        counting -> stage.plan().countPositions(counting, division));
         context.endTask();
         return context.getPositionCount();
     }
@@ -306,11 +331,11 @@ public final class PlannedJob implements LoadedJob {
             List<PositionRange> ranges,
             List<Path> files)
             throws TaskFailedException {
-        PlannedStage stage = findStage(task);
-        if (!stage.reader().code().allowsExtracts(task)) {
+        DefinedStage stage = findStage(task);
+        if (!stage.plan().reader().code().allowsExtracts(task)) {
             return List.of();
         }
-        DivisionPlan division = Objects.requireNonNull(stage.division());
+        DivisionPlan division = Objects.requireNonNull(stage.plan().division());
         List<PartitionInfo> extracts = new ArrayList<>();
         runInContext(
                         stage,
@@ -330,11 +355,12 @@ public final class PlannedJob implements LoadedJob {
 
     /** Returns the context in which {@code action} has run, for the caller to end. */
     private TaskContext runInContext(
-            PlannedStage stage,
+            DefinedStage defined,
             TaskSpec task,
             TaskEnvironment environment,
             Consumer<TaskContext> action) {
         hasStartedTask = true;
+        PlannedStage stage = defined.plan();
         TaskContext context =
                 new TaskContext(
                         TaskStages.bindInputs(stage.stage(), task),
@@ -350,13 +376,24 @@ public final class PlannedJob implements LoadedJob {
         try {
             context.runWithSideOutput(
                     stageGraph,
-                    () -> digestFunctionReads(TaskStages.getPlanIndex(task)),
+                    () ->
+                            defined.isVerified()
+                                    ? digestFunctionReads(TaskStages.getPlanIndex(task))
+                                    : describeUnverifiedBranch(),
                     () -> action.accept(context));
         } finally {
             replaceContextClassLoader(previousLoader);
         }
         specialization.recordTask(stage, context);
         return context;
+    }
+
+    /** A cache would save the result under the key of the submitted values. */
+    private static Dependencies describeUnverifiedBranch() {
+        Dependencies dependencies = new Dependencies();
+        dependencies.markUnproven(
+                "on a worker, it may have captured other values than at its submission");
+        return dependencies;
     }
 
     private Dependencies digestFunctionReads(int stageIndex) {

@@ -43,6 +43,8 @@ final class Planner {
     // Earlier plans read every getValues() by buckets, which gives its records another order.
     private static final int MIN_LOCAL_VALUES_PLAN_VERSION = 5;
 
+    private static final int MIN_LOCAL_SUMMARY_IDS_PLAN_VERSION = 6;
+
     private static final class NodePlan {
         final List<Node> consumers = new ArrayList<>();
         final List<Summaries.Definition<Object>> summaries = new ArrayList<>();
@@ -66,11 +68,13 @@ final class Planner {
 
     private final @Nullable LookupPlanner lookups;
     private final boolean isOptimized;
+    private final boolean hasLocalSummaryIds;
     private final boolean allowsLocalValues;
     private final KeyReuse keyReuse;
 
     private Planner(List<Node> nodes, OptionalLong broadcastLimitBytes, int planVersion) {
         isOptimized = planVersion >= MIN_OPTIMIZED_PLAN_VERSION;
+        hasLocalSummaryIds = planVersion >= MIN_LOCAL_SUMMARY_IDS_PLAN_VERSION;
         allowsLocalValues = planVersion >= MIN_LOCAL_VALUES_PLAN_VERSION;
         lookups =
                 broadcastLimitBytes.isEmpty()
@@ -236,10 +240,11 @@ final class Planner {
 
     private StageBuilder planIndex(Node node, Operation.Index index) {
         Node parent = node.parents.getFirst();
-        int summarizedIndex = addSummary(parent, node, null);
+        int summaryId = chooseSummaryId(parent, node);
+        int summarizedIndex = addSummary(parent, node, summaryId, null);
         StageBuilder stage = continueStage(parent);
         int sideInputIndex = stage.addInput(summarizedIndex, INPUT_KIND_SUMMARY);
-        stage.addOperator(node, index.createFactory().apply(node.nodeIndex), sideInputIndex);
+        stage.addOperator(node, index.createFactory().apply(summaryId), sideInputIndex);
         return stage;
     }
 
@@ -270,9 +275,9 @@ final class Planner {
     /** Stores the input with key samples, derives quantiles, and shuffles by key range. */
     private StageBuilder planSort(Node node, KeyDefinition<?, ?> key) {
         Node parent = node.parents.getFirst();
-        StageBuilder quantiles =
-                new StageBuilder(node, Summaries.createQuantileReader(node.nodeIndex));
-        quantiles.addInput(addSummary(parent, node, key), INPUT_KIND_SUMMARY);
+        int summaryId = chooseSummaryId(parent, node);
+        StageBuilder quantiles = new StageBuilder(node, Summaries.createQuantileReader(summaryId));
+        quantiles.addInput(addSummary(parent, node, summaryId, key), INPUT_KIND_SUMMARY);
         OutputFactory<byte[]> quantileOutput =
                 context -> PartitionOutput.createOutput(context, byte[].class, List.of());
         int quantileIndex =
@@ -590,19 +595,23 @@ final class Planner {
         return plan.stageIndex;
     }
 
+    /** The id is stored, so a stage could not be reused if an unrelated operator changed it. */
+    private int chooseSummaryId(Node node, Node consumer) {
+        return hasLocalSummaryIds ? getPlan(node).summaries.size() : consumer.nodeIndex;
+    }
+
     /** Materializes {@code node} with a summary for {@code consumer}, and returns its stage. */
     @SuppressWarnings("unchecked")
-    private int addSummary(Node node, Node consumer, @Nullable KeyDefinition<?, ?> sortKey) {
+    private int addSummary(
+            Node node, Node consumer, int summaryId, @Nullable KeyDefinition<?, ?> sortKey) {
         getPlan(node)
                 .summaries
                 .add(
                         new Summaries.Definition<>(
-                                consumer.nodeIndex,
-                                consumer.name,
-                                (KeyDefinition<?, Object>) sortKey));
+                                summaryId, consumer.name, (KeyDefinition<?, Object>) sortKey));
         int stageIndex = materializeNode(node);
         StageContent content = stages.get(stageIndex).content();
-        content.addSignature("summary " + consumer.nodeIndex);
+        content.addSignature("summary " + summaryId);
         if (sortKey != null) {
             content.addNode(consumer);
         }

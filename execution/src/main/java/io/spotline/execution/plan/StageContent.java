@@ -18,7 +18,7 @@ final class StageContent {
     final List<String> operatorNames = new ArrayList<>();
 
     void addNode(Node node) {
-        addSignature(node.signature);
+        addSignature(node.contentSignature);
         if (node.tableShuffle != null) {
             addSignature(node.tableShuffle.signature);
         }

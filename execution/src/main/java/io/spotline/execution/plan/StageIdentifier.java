@@ -13,6 +13,7 @@ import io.spotline.protocol.message.StageIdentity;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
@@ -126,12 +127,10 @@ final class StageIdentifier {
             graph.getBranchesBuilder(index).setIdentity(branchIdentities[index]);
         }
         readerNamesByTemplateIndex.forEach(
-                (index, readerNames) -> {
-                    graph.getStageIdentitiesBuilder(index).addAllReaderNames(readerNames);
-                    if (!readerNames.isEmpty()) {
-                        graph.setHasCommands(true);
-                    }
-                });
+                (index, readerNames) ->
+                        graph.getStageIdentitiesBuilder(index).addAllReaderNames(readerNames));
+        // Any task of a branch can report that its result must not be saved.
+        graph.setHasCommands(graph.getHasCommands() || !branches.isEmpty());
     }
 
     /**
@@ -233,22 +232,24 @@ final class StageIdentifier {
     }
 
     private String describeJvmSettings() {
-        SortedMap<String, Object> changedProperties = new TreeMap<>();
+        SortedMap<String, Optional<String>> changedProperties = new TreeMap<>();
         System.getProperties()
                 .forEach(
                         (name, value) -> {
                             if (!value.equals(initialProperties.get(name))) {
-                                changedProperties.put(name.toString(), value);
+                                changedProperties.put(
+                                        name.toString(), Optional.of(value.toString()));
                             }
                         });
         initialProperties.keySet().stream()
                 .filter(name -> !System.getProperties().containsKey(name))
-                .forEach(name -> changedProperties.put(name + " is removed", ""));
-        return List.of(
-                        Locale.getDefault(),
-                        Locale.getDefault(Locale.Category.FORMAT),
-                        Locale.getDefault(Locale.Category.DISPLAY),
-                        changedProperties)
-                .toString();
+                .forEach(name -> changedProperties.put(name.toString(), Optional.empty()));
+        return Signatures.encodeValue(
+                List.of(
+                        Locale.getDefault().toString(),
+                        Locale.getDefault(Locale.Category.FORMAT).toString(),
+                        Locale.getDefault(Locale.Category.DISPLAY).toString(),
+                        List.copyOf(changedProperties.keySet()),
+                        List.copyOf(changedProperties.values())));
     }
 }

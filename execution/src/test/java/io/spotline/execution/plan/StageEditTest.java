@@ -27,6 +27,7 @@ class StageEditTest {
     void restoreJvmSettings() {
         TimeZone.setDefault(defaultZone);
         System.clearProperty("edited.value");
+        System.clearProperty("edited.word");
     }
 
     private List<StageIdentity> identifyStages(String members, String definition, String edit)
@@ -45,6 +46,52 @@ class StageEditTest {
         if (edited.stream().allMatch(stage -> stage.getUnknownOperatorName().isEmpty())) {
             assertThat(edited).isNotEqualTo(identifyStages(members, definition, "1"));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    '' | .pipe(Command.create("echo", EDIT), line -> line) | "a, b" | "a", "b"
+                    '' | .pipe(Command.create(EDIT), line -> line) | "a", "" | "a, "
+                    Map.of(EDIT).forEach((name, value) -> System.setProperty("edited." + name, value)); | '' | "value", "1, edited.word=2" | "value", "1", "word", "2"
+                    """)
+    void regroupedTextChangesTheIdentity(
+            String setup, String operator, String originalText, String editedText)
+            throws Exception {
+        String definition =
+                setup
+                        + "pipeline.range(1).map(String.class, row -> \"\")%s.writeText(\"out\", line -> line);"
+                                .formatted(operator);
+        List<StageIdentity> original = identifyStages("", definition, originalText);
+        restoreJvmSettings();
+
+        assertThat(identifyStages("", definition, editedText)).isNotEqualTo(original);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rows.sortByLong(row -> row)",
+                "rows.limit(3).mapWithIndex(Long.class, (index, row) -> index)",
+                "pipeline.range(9).keyByLong(row -> row).semiJoin(rows.keyByLong(row -> row).broadcast())"
+            })
+    void earlierUnrelatedOperatorKeepsTheIdentities(String dataset) throws Exception {
+        String definition =
+                "EDIT var rows = pipeline.range(5); %s.writeText(\"out\", row -> \"\");"
+                        .formatted(dataset);
+
+        assertThat(
+                        identifyStages(
+                                "",
+                                definition,
+                                "pipeline.range(7).writeText(\"extra\", String::valueOf);"))
+                .extracting(StageIdentity::getPlanDigest)
+                .containsAll(
+                        identifyStages("", definition, "").stream()
+                                .map(StageIdentity::getPlanDigest)
+                                .toList());
     }
 
     /** Without EDIT in a row, the resource and the library differ. */

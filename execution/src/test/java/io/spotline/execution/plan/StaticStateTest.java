@@ -54,6 +54,23 @@ class StaticStateTest {
         }
     }
 
+    @Test
+    void identityDoesNotDependOnTheIndexOfASharedDataset() throws Exception {
+        Path jar =
+                EditedJobs.buildJar(
+                        directory,
+                        "",
+                        """
+                        if (pipeline.getArgument("sheet").equals("extra")) pipeline.range(7).writeText("extra", String::valueOf);
+                        var table = pipeline.range(5).keyByLong(row -> row).broadcast();
+                        pipeline.scatter(List.of("a"), name -> name, Long.class,
+                                _ -> pipeline.range(9).keyByLong(row -> row).semiJoin(table)).writeText("out", row -> "");
+                        """,
+                        "1");
+
+        assertThat(identifyBranch(jar, "extra")).isEqualTo(identifyBranch(jar, ""));
+    }
+
     /** Other threads identify the later branches of a large scatter. */
     @Test
     void identityDoesNotDependOnTheIndexOfItsBranch() throws Exception {

@@ -1,0 +1,87 @@
+package io.spotline.execution.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spotline.execution.RandomlyDividedJob;
+import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.TestJobs;
+import io.spotline.execution.loader.LoadedJob;
+import io.spotline.protocol.message.JobStart;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.object.ObjectStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A worker defines the branch of a job with a cache after it has run another task. */
+class BranchDefinitionTest {
+    private static final String DEFINITION =
+            """
+            Map<Long, Long> memo = new ConcurrentHashMap<>();
+            Dataset<Long> shared = pipeline.range(1).map(Long.class, row -> %s).repartition();
+            pipeline.scatter(List.of("a"), name -> name, String.class, name -> {
+                String threshold = callUnchecked(() -> Files.readString(Path.of("EDIT")));
+                return shared.map(String.class, row -> threshold + memo.get(row));
+            }).writeText("out", line -> line);
+            """;
+
+    @TempDir Path directory;
+
+    /** Returns the reasons for which results must not be saved. */
+    private List<String> runJob(String sharedExpression, String workerThreshold) throws Exception {
+        Path file = Files.writeString(directory.resolve("threshold.txt"), "10");
+        Path jar =
+                EditedJobs.buildJar(
+                        directory, "", DEFINITION.formatted(sharedExpression), file.toString());
+        StageGraph graph;
+        try (ObjectStore store = ObjectStores.createDefault();
+                LoadedJob job =
+                        JobLoader.loadJob(
+                                jar,
+                                "org.example.Edited",
+                                new DefinitionContext.Client(Map.of(), store, true))) {
+            graph = job.getStageGraph();
+        }
+        JobStart.Builder start = JobStart.newBuilder().setGraph(graph);
+        start.getDefinitionBuilder()
+                .setClassName("org.example.Edited")
+                .setFingerprint(graph.getFingerprint());
+        Files.writeString(file, workerThreshold);
+        try (LoadedJob job =
+                new RandomlyDividedJob(JobLoader.loadSubmittedJob(jar, start.build()), 0) {
+                    @Override
+                    public StageGraph getStageGraph() {
+                        return graph;
+                    }
+                }) {
+            return TestJobs.runJob(job, TestJobs.LARGE_BUDGET).partitions().stream()
+                    .map(result -> result.getSideOutput().getDependencies().getUnprovenReason())
+                    .filter(reason -> !reason.isEmpty())
+                    .toList();
+        }
+    }
+
+    @Test
+    void unchangedBranchCanBeSaved() throws Exception {
+        assertThat(runJob("row", "10")).isEmpty();
+    }
+
+    @Test
+    void otherValueFailsTheJob() {
+        assertThatThrownBy(() -> runJob("row", "30"))
+                .isInstanceOf(TaskFailedException.class)
+                .hasMessageContaining("captures other values");
+    }
+
+    @Test
+    void differenceThatATaskCanHaveCausedOnlyPreventsTheSave() throws Exception {
+        assertThat(runJob("memo.computeIfAbsent(row, key -> key)", "30"))
+                .isNotEmpty()
+                .allMatch(reason -> reason.contains("other values"));
+    }
+}
