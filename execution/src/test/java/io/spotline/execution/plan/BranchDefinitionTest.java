@@ -23,7 +23,7 @@ class BranchDefinitionTest {
     private static final String DEFINITION =
             """
             Map<Long, Long> memo = new ConcurrentHashMap<>();
-            Dataset<Long> shared = pipeline.range(1).map(Long.class, row -> %s).repartition();
+            Dataset<Long> shared = pipeline.range(1).map(Long.class, row -> SHARED).repartition();
             pipeline.scatter(List.of("a"), name -> name, String.class, name -> {
                 String threshold = callUnchecked(() -> Files.readString(Path.of("EDIT")));
                 return shared.map(String.class, row -> threshold + memo.get(row));
@@ -37,7 +37,10 @@ class BranchDefinitionTest {
         Path file = Files.writeString(directory.resolve("threshold.txt"), "10");
         Path jar =
                 EditedJobs.buildJar(
-                        directory, "", DEFINITION.formatted(sharedExpression), file.toString());
+                        directory,
+                        "",
+                        DEFINITION.replace("SHARED", sharedExpression),
+                        file.toString());
         StageGraph graph;
         try (ObjectStore store = ObjectStores.createDefault();
                 LoadedJob job =
