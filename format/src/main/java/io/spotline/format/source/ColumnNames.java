@@ -6,6 +6,10 @@ import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The names that record components have in files. */
 public final class ColumnNames {
@@ -17,34 +21,44 @@ public final class ColumnNames {
     }
 
     /**
-     * Returns the component's exact name, or else the one that differs only in case and, without a
-     * {@link ColumnName}, in punctuation.
+     * Returns the one of {@link #listMatches}.
      *
      * @throws MalformedRecordException if several {@code names} match
      */
     public static Optional<String> findName(RecordComponent component, List<String> names) {
-        String name = getName(component);
-        List<String> matches = names.stream().filter(name::equals).toList();
-        if (matches.isEmpty()) {
-            boolean ignoresPunctuation = !component.isAnnotationPresent(ColumnName.class);
-            matches =
-                    names.stream()
-                            .filter(
-                                    other ->
-                                            ignoresPunctuation
-                                                    ? normalizeName(other)
-                                                            .equals(normalizeName(name))
-                                                    : other.equalsIgnoreCase(name))
-                            .toList();
-        }
+        List<String> matches = listMatches(component, names);
         if (matches.size() > 1) {
             throw new MalformedRecordException(
-                    "the file has more than one column \"%s\": %s".formatted(name, matches));
+                    "the file has more than one column \"%s\": %s"
+                            .formatted(getName(component), matches));
         }
         return matches.stream().findFirst();
     }
 
-    static String normalizeName(String name) {
+    /**
+     * Returns the {@code names} that equal the component's, or else those that differ only in case
+     * and, without a {@link ColumnName}, in punctuation. The exact name of another component never
+     * matches.
+     */
+    static List<String> listMatches(RecordComponent component, List<String> names) {
+        String name = getName(component);
+        if (names.contains(name)) {
+            return names.stream().filter(name::equals).toList();
+        }
+        Set<String> componentNames =
+                Stream.of(component.getDeclaringRecord().getRecordComponents())
+                        .map(ColumnNames::getName)
+                        .collect(Collectors.toSet());
+        Predicate<String> isSimilar =
+                component.isAnnotationPresent(ColumnName.class)
+                        ? name::equalsIgnoreCase
+                        : other -> normalizeName(other).equals(normalizeName(name));
+        return names.stream()
+                .filter(other -> isSimilar.test(other) && !componentNames.contains(other))
+                .toList();
+    }
+
+    private static String normalizeName(String name) {
         return name.replaceAll("[^\\p{L}\\p{N}]", "").toLowerCase(Locale.ROOT);
     }
 }

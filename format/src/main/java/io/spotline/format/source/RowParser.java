@@ -4,7 +4,6 @@ import static java.lang.invoke.MethodType.methodType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.api.ByteFields;
-import io.spotline.api.ColumnName;
 import io.spotline.api.Fields;
 import io.spotline.api.MalformedRecordException;
 import java.io.UncheckedIOException;
@@ -70,35 +69,29 @@ final class RowParser<T> {
     }
 
     /**
-     * Returns the index in {@code header} of each component. Names match regardless of case and
-     * punctuation, so {@code Sample ID} and {@code sample_id} match {@code sampleId}.
+     * Returns the index in {@code header} of each component, by {@link ColumnNames#listMatches}.
      */
     int[] findFieldIndexes(List<String> header) {
-        List<String> normalizedNames = header.stream().map(ColumnNames::normalizeName).toList();
-        List<String> componentNames = getComponentNames();
-        int[] fieldIndexes = new int[componentNames.size()];
+        RecordComponent[] components = type.getRecordComponents();
+        // Some writers put a space after each separator.
+        List<String> strippedNames = header.stream().map(String::strip).toList();
+        int[] fieldIndexes = new int[components.length];
         for (int index = 0; index < fieldIndexes.length; index++) {
-            // An explicit name is compared exactly if a column has it.
-            boolean isExact =
-                    type.getRecordComponents()[index].isAnnotationPresent(ColumnName.class)
-                            && header.contains(componentNames.get(index));
-            List<String> columnNames = isExact ? header : normalizedNames;
-            String name =
-                    isExact
-                            ? componentNames.get(index)
-                            : ColumnNames.normalizeName(componentNames.get(index));
-            fieldIndexes[index] = columnNames.indexOf(name);
-            if (fieldIndexes[index] < 0 && SECTION_TITLE.matcher(header.getFirst()).lookingAt()) {
+            String name = ColumnNames.getName(components[index]);
+            List<String> names = header.contains(name) ? header : strippedNames;
+            List<String> matches = ColumnNames.listMatches(components[index], names);
+            fieldIndexes[index] = matches.isEmpty() ? -1 : names.indexOf(matches.getFirst());
+            if (matches.isEmpty() && SECTION_TITLE.matcher(header.getFirst()).lookingAt()) {
                 throw new MalformedRecordException(
                         "the file starts with the section %.80s, as an Illumina sample sheet does; select its table with loadCsv(glob, type, CsvOptions.DEFAULT.withSection(\"Data\")), or \"BCLConvert_Data\" for version 2"
                                 .formatted(header.getFirst()));
             }
-            if (fieldIndexes[index] < 0 || fieldIndexes[index] != columnNames.lastIndexOf(name)) {
+            if (matches.size() != 1) {
                 throw new MalformedRecordException(
                         "the header has %s column \"%s\"; check the separator and that the header is the first line. Found %d columns: %.500s"
                                 .formatted(
-                                        fieldIndexes[index] < 0 ? "no" : "more than one",
-                                        componentNames.get(index),
+                                        matches.isEmpty() ? "no" : "more than one",
+                                        name,
                                         header.size(),
                                         header));
             }
