@@ -20,7 +20,7 @@ readonly DEBIAN_TOOLS=(
   git:git mvn:maven python3:python3 shellcheck:shellcheck ip:iproute2
   bwrap:bubblewrap bwa:bwa samtools:samtools bcftools:bcftools bgzip:tabix zstd:zstd bzip2:bzip2 xz:xz-utils
   chromium:chromium chromedriver:chromium-driver
-  libisal.so.2:libisal2 faketime/libfaketimeMT.so.1:libfaketime
+  libisal.so.2:libisal2 faketime/libfaketimeMT.so.1:libfaketime '*/bin/initdb:postgresql'
 )
 
 skipped_checks=()

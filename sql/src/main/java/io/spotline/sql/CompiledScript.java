@@ -1,5 +1,6 @@
 package io.spotline.sql;
 
+import io.spotline.protocol.message.PlannedListing;
 import io.spotline.sql.bind.QueryText;
 import io.spotline.sql.bind.ScriptBinder;
 import io.spotline.sql.codegen.JobGenerator;
@@ -24,6 +25,7 @@ public final class CompiledScript {
     public static final String RESULT_NAME = Output.RESULT_NAME;
 
     private final List<Output> outputs;
+    private final List<PlannedListing> listings;
     private final byte[] jar;
 
     /**
@@ -35,7 +37,10 @@ public final class CompiledScript {
     public record Environment(
             ObjectStore store, Path workingDirectory, ResultEncoding resultEncoding) {}
 
-    private CompiledScript(List<Output> outputs, ResultEncoding resultEncoding) throws IOException {
+    private CompiledScript(
+            List<Output> outputs, List<PlannedListing> listings, ResultEncoding resultEncoding)
+            throws IOException {
+        this.listings = listings;
         this.outputs = outputs;
         jar = JobGenerator.generateJar(outputs, resultEncoding);
     }
@@ -49,16 +54,16 @@ public final class CompiledScript {
     public static CompiledScript compileScript(QueryText query, Environment environment)
             throws IOException {
         try {
-            List<Output> outputs =
-                    ScriptBinder.bindScript(
-                            query,
-                            new TableFunctions(
-                                    environment.store(), environment.workingDirectory()));
+            TableFunctions tables =
+                    new TableFunctions(environment.store(), environment.workingDirectory());
+            List<Output> outputs = ScriptBinder.bindScript(query, tables);
             if (outputs.isEmpty()) {
                 throw new QueryException("the script has no SELECT and no COPY");
             }
             return new CompiledScript(
-                    Optimizer.optimizeOutputs(outputs), environment.resultEncoding());
+                    Optimizer.optimizeOutputs(outputs),
+                    tables.getListings(),
+                    environment.resultEncoding());
         } catch (StackOverflowError _) {
             throw new QueryException(QueryException.NESTING_MESSAGE);
         }
@@ -66,6 +71,11 @@ public final class CompiledScript {
 
     public byte[] getJar() {
         return jar.clone();
+    }
+
+    /** Returns the only files for which the jar is valid. The job's graph must have them. */
+    public List<PlannedListing> getListings() {
+        return listings;
     }
 
     /** Returns the columns of the script's SELECT; none if it has COPY statements instead. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.format.partition.Compression;
-import io.spotline.protocol.message.StageIdentity;
 import io.spotline.sql.parse.SqlException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -57,7 +56,7 @@ class DialectTest {
             textBlock =
                     """
                     SELECT 0.3 / 0.1, round(1.005::DOUBLE, 2), 2.5::INT, 2.5::DOUBLE::INT => [3,1.01,3,2]
-                    SELECT 1e15, 1e14, 1e-5, 'NaN'::DOUBLE > 1e308, 1.0::DOUBLE::TEXT => [1e+15,100000000000000,1e-05,true,"1"]
+                    SELECT 1e15::DOUBLE, 1e14::DOUBLE, 1e-5::DOUBLE, 'NaN'::DOUBLE > 1e308, 1.0::DOUBLE::TEXT => [1e+15,100000000000000,1e-05,true,"1"]
                     SELECT sum(x) FROM (VALUES (9223372036854775807), (9223372036854775807)) v(x) => [18446744073709551614]
                     SELECT x * x FROM (VALUES (99999999999999999999.5)) v(x) => [9999999999999999999900000000000000000000.25]
                     SELECT 'a%' LIKE 'a\\%', 'abc' ~ 'b', 1.5 = '1.54', regexp_extract('ab', 'c') => [true,true,false,null]
@@ -71,6 +70,10 @@ class DialectTest {
                     SELECT approx_count_distinct('r' || i) BETWEEN 95000 AND 105000, approx_quantile(i, 0.9) FROM generate_series(1, 100000) g(i) => [true,89600]
                     SELECT sum(x * x) > 0 FROM (VALUES (99999999999999999999.5)) v(x) => [true]
                     SELECT abs('2'), abs(-3), abs(-4000000000), abs(-0.5::REAL), -(1.5), 1 + '2' => [2,3,4000000000,0.5,-1.5,3]
+                    SELECT a.*, b.* EXCLUDE (id) FROM (SELECT 1 id, 2 x) a JOIN (SELECT 1 id, 3 y) b USING (id) => [1,2,3]
+                    SELECT b.* EXCLUDE (ID), * EXCLUDE (id, a.x) FROM (SELECT 1 id, 2 x) a, (SELECT 1 id, 3 y) b => [3,3]
+                    SELECT make_date(extract(year FROM d), 1, 1), d - extract(dow FROM d) FROM (SELECT DATE '2024-02-29' d) => ["2024-01-01","2024-02-25"]
+                    SELECT DATE '2024-01-01' + INTERVAL v.n DAY - INTERVAL -1 HOUR, interval - 1 FROM (SELECT 2 n, 3 interval) v => ["2024-01-03 01:00:00",2]
                     """)
     void followsPostgresql(String query, String expectedRow) throws Exception {
         assertThat(checker.queryLines(query)).containsExactly(expectedRow);
@@ -112,6 +115,12 @@ class DialectTest {
                     SELECT s + 1 FROM t1 => 8: cannot add VARCHAR and INTEGER
                     SELECT 1 FROM t1 WHERE day = '2024-02-30' => 24: '2024-02-30' is not a date
                     SELECT 2 ^ 3 => ^ is unsupported
+                    SELECT b.* EXCLUDE (a.id) FROM t1 a, t2 b => EXCLUDE has a.id, which is no column of b.*
+                    SELECT substring('a123' FROM '2') => substring takes no pattern
+                    SELECT CAST(1234.5 AS NUMERIC(5, -1)) => 0 <= scale
+                    SELECT id, group FROM t1 => write "group"
+                    SELECT E'\\377' => 8: the escapes of
+                    CREATE VIEW v AS SELECT * FROM t1; CREATE OR REPLACE VIEW t1 AS SELECT * FROM v; SELECT * FROM v => the view "v" refers to itself
                     SELECT 0x10 => 8: 0x
                     SELECT 1_000 => 8: 1_
                     SELECT * FROM t1 TABLESAMPLE BERNOULLI(10) => TABLESAMPLE is unsupported
@@ -173,15 +182,9 @@ class DialectTest {
                     """)
     void changesTheStageIdentitiesWithTheQuery(String template, String first, String second)
             throws Exception {
-        assertThat(listIdentities(template.formatted(first)))
-                .isEqualTo(listIdentities(template.formatted(first)))
-                .isNotEqualTo(listIdentities(template.formatted(second)));
-    }
-
-    private static List<StageIdentity> listIdentities(String query) throws Exception {
-        try (LoadedJob job = checker.loadJob(checker.compileScript(query, Map.of()))) {
-            return job.getStageGraph().getStageIdentitiesList();
-        }
+        assertThat(checker.listIdentities(template.formatted(first)))
+                .isEqualTo(checker.listIdentities(template.formatted(first)))
+                .isNotEqualTo(checker.listIdentities(template.formatted(second)));
     }
 
     /** Which rows LIMIT keeps depends on the join's plan, and that on the columns in use. */
@@ -278,5 +281,16 @@ class DialectTest {
                         .collect(Collectors.joining(", "));
 
         checker.assertSameRows("SELECT id FROM t1 WHERE id IN (" + values + ")");
+    }
+
+    @Test
+    void acceptsParametersInTypedLiteralsAndRepeatedKeys() throws Exception {
+        String key = "(SELECT DATE $day + INTERVAL $count DAY + INTERVAL $step)";
+        CompiledScript script =
+                checker.compileScript(
+                        "SELECT %s FROM t1 GROUP BY %s".formatted(key, key),
+                        Map.of("day", "2024-02-28", "count", "2", "step", "1 hour"));
+        assertThat(checker.queryLines(script, QueryChecker.DEFAULT_OPTIONS))
+                .containsExactly("[\"2024-03-01 01:00:00\"]");
     }
 }

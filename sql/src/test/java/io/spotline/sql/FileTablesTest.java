@@ -105,6 +105,25 @@ class FileTablesTest {
     }
 
     @Test
+    void replacesAViewForTheViewsThatReadIt() throws Exception {
+        String script =
+                """
+                CREATE VIEW cohort AS SELECT 10 AS depth;
+                CREATE VIEW first_row AS SELECT * FROM cohort LIMIT 1;
+                CREATE VIEW summary AS SELECT * FROM first_row LIMIT 1;
+                COPY (SELECT * FROM summary) TO 'a';
+                CREATE OR REPLACE VIEW COHORT AS SELECT 20 AS depth;
+                COPY (SELECT * FROM summary) TO 'b';
+                """;
+        checker.runScript(
+                checker.compileScript(script, Map.of()),
+                QueryChecker.DEFAULT_OPTIONS,
+                directory.resolve("out"));
+        assertThat(checker.queryLines("SELECT * FROM read_parquet('ROOT/out/*/*.parquet')"))
+                .containsExactly("[10]", "[20]");
+    }
+
+    @Test
     void appliesCsvOptions() throws Exception {
         Files.writeString(directory.resolve("a.txt"), "1 NA x\n2 5 NA\n");
 

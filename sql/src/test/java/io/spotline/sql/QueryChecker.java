@@ -10,6 +10,7 @@ import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.execution.plan.JobLoader;
 import io.spotline.format.partition.Compression;
+import io.spotline.protocol.message.StageIdentity;
 import io.spotline.sql.bind.QueryText;
 import io.spotline.sql.plan.ResultEncoding;
 import io.spotline.storage.ObjectStores;
@@ -90,6 +91,12 @@ final class QueryChecker implements AutoCloseable {
     LoadedJob loadJob(CompiledScript script) throws Exception {
         Path jar = Files.write(Files.createTempFile(directory, "query", ".jar"), script.getJar());
         return JobLoader.loadJob(jar, CompiledScript.JOB_CLASS_NAME, Map.of());
+    }
+
+    List<StageIdentity> listIdentities(String query) throws Exception {
+        try (LoadedJob job = loadJob(compileScript(query, Map.of()))) {
+            return job.getStageGraph().getStageIdentitiesList();
+        }
     }
 
     /** Returns each row as a JSON array. */
@@ -187,7 +194,7 @@ final class QueryChecker implements AutoCloseable {
                 .compare(left, right);
     }
 
-    private static Object convertJson(JsonElement value) {
+    static Object convertJson(JsonElement value) {
         if (value.isJsonArray()) {
             return value.getAsJsonArray().asList().stream().map(QueryChecker::convertJson).toList();
         } else if (value.isJsonPrimitive()) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SqlIT {
     private static final String SCRIPT =
             """
-            CREATE VIEW spans AS SELECT i, i * 7919 % 1000003 AS start, sqrt(i) AS weight FROM generate_series(1, $count) g(i);
+            CREATE VIEW spans AS SELECT i, i::BIGINT * 7919 % 1000003 AS start, sqrt(i) AS weight FROM generate_series(1, $count) g(i);
             COPY (SELECT a.i % 5000 AS bucket, sum(a.weight * b.weight) AS total, count(DISTINCT b.i % 7) AS kinds
                   FROM spans a JOIN spans b ON a.start < b.start + 3 AND b.start < a.start + 3
                   GROUP BY 1 ORDER BY total) TO 'sums' (FORMAT csv);

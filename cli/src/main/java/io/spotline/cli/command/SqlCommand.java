@@ -144,7 +144,10 @@ final class SqlCommand implements Callable<Integer> {
             }
             return temporaryRun.runJob(
                     JobSubmission.planJob(
-                            job.getJar(), request.setClassName(job.getClassName()).build(), store),
+                                    job.getJar(),
+                                    request.setClassName(job.getClassName()).build(),
+                                    store)
+                            .editRequest(planned -> job.addListings(planned.getGraphBuilder())),
                     waitOptions,
                     report -> {
                         if (hasRows(report)) {

@@ -25,11 +25,13 @@ public final class SqlPlanner {
                         .setExplanation(explanation.setPlan(job.explainPlans()))
                         .build();
             }
-            return JarPlanner.planJar(
+            PlanningReply.Builder reply =
+                    JarPlanner.planJar(
                             job.getJar(),
                             order.toBuilder().setClassName(job.getClassName()).build(),
-                            store)
-                    .setJar(ByteString.copyFrom(Files.readAllBytes(job.getJar())))
+                            store);
+            job.addListings(reply.getGraphBuilder());
+            return reply.setJar(ByteString.copyFrom(Files.readAllBytes(job.getJar())))
                     .setExplanation(explanation)
                     .build();
         }

@@ -7,6 +7,7 @@ import io.spotline.cli.error.CommandException;
 import io.spotline.cli.error.ExitCode;
 import io.spotline.protocol.message.ResultColumn;
 import io.spotline.protocol.message.SqlQuery;
+import io.spotline.protocol.message.StageGraph;
 import io.spotline.sql.CompiledScript;
 import io.spotline.sql.bind.QueryText;
 import io.spotline.sql.parse.SqlException;
@@ -81,6 +82,11 @@ public final class QueryJob implements Closeable {
 
     public String getClassName() {
         return CompiledScript.JOB_CLASS_NAME;
+    }
+
+    /** Restricts the sources of {@code graph} to the files that the script was planned for. */
+    public void addListings(StageGraph.Builder graph) {
+        graph.addAllPlannedListings(script.getListings());
     }
 
     /** Returns none if the script has COPY statements instead of a SELECT. */

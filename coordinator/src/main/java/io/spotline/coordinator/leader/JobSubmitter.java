@@ -1,5 +1,7 @@
 package io.spotline.coordinator.leader;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
 import io.spotline.coordinator.access.Caller;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
@@ -10,6 +12,7 @@ import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.PackedBranches;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.submission.ResumptionPlanner;
+import io.spotline.coordinator.submission.StalePlanException;
 import io.spotline.coordinator.tenure.LeaderContext;
 import io.spotline.coordinator.tenure.RecordAppender;
 import io.spotline.protocol.Identifiers;
@@ -22,6 +25,7 @@ import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
@@ -33,6 +37,15 @@ final class JobSubmitter {
         JobSubmitted createSubmission() throws IOException, InterruptedException;
     }
 
+    private static final int MAX_STALE_PLAN_COUNT = 3;
+    private static final int MAX_REPLANNED_REQUEST_COUNT = 1000;
+
+    // A slow planning spans several repetitions of its request.
+    private final Map<ByteString, Integer> stalePlanCountsByDigest =
+            CacheBuilder.newBuilder()
+                    .maximumSize(MAX_REPLANNED_REQUEST_COUNT)
+                    .<ByteString, Integer>build()
+                    .asMap();
     private final Leader leader;
     private final LeaderContext context;
     private final PlanningService plannings;
@@ -70,12 +83,22 @@ final class JobSubmitter {
                     existing -> hasSameDefinition(existing, submission));
         }
         PlanningRequest planning = new PlanningRequest(request);
-        return submitOnce(
-                caller,
-                key,
-                jobId,
-                () -> plannings.planSubmission(planning, jobId),
-                existing -> existing.getRequestDigest().equals(planning.getDigest()));
+        while (true) {
+            try {
+                return submitOnce(
+                        caller,
+                        key,
+                        jobId,
+                        () -> plannings.planSubmission(planning, jobId),
+                        existing -> existing.getRequestDigest().equals(planning.getDigest()));
+            } catch (StalePlanException e) {
+                if (stalePlanCountsByDigest.merge(planning.getDigest(), 1, Integer::sum)
+                        >= MAX_STALE_PLAN_COUNT) {
+                    stalePlanCountsByDigest.remove(planning.getDigest());
+                    throw e;
+                }
+            }
+        }
     }
 
     /** Returns the job that has {@code key}, or else commits a new one with {@code newJobId}. */

@@ -3,7 +3,7 @@ package io.spotline.coordinator.submission;
 import java.io.IOException;
 
 /** An error to report to the client. */
-public final class RequestRefusedException extends IOException {
+public sealed class RequestRefusedException extends IOException permits StalePlanException {
     private static final long serialVersionUID = 1;
 
     private final ErrorCode code;

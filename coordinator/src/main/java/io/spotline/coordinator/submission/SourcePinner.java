@@ -3,11 +3,13 @@ package io.spotline.coordinator.submission;
 import io.spotline.format.source.CommittedInputs;
 import io.spotline.format.source.InputSplits;
 import io.spotline.format.source.MateFiles;
+import io.spotline.format.source.PlannedListings;
 import io.spotline.format.source.SideFilePlanner;
 import io.spotline.format.source.SplitPlanner;
 import io.spotline.plan.ConditionalStages;
 import io.spotline.plan.GraphSources;
 import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.PlannedListing;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +41,7 @@ final class SourcePinner {
     private final ObjectStore store;
     private final LocalInputs localInputs;
     private final PlainDirectories plainDirectories = new PlainDirectories();
+    private final Map<Listing, PlannedListing> plannedListings = new HashMap<>();
     private long fileCount;
     private long planBytes;
 
@@ -68,6 +72,11 @@ final class SourcePinner {
 
     /** Sets the tasks of each source. A conditional stage shares those of another stage. */
     void pinSources(StageGraph.Builder graph) throws IOException {
+        graph.getPlannedListingsList()
+                .forEach(
+                        listing ->
+                                plannedListings.put(new Listing(listing.getGlob(), ""), listing));
+        graph.clearPlannedListings();
         List<Integer> conditionalIndexes =
                 IntStream.range(0, graph.getStagesCount())
                         .filter(
@@ -100,7 +109,7 @@ final class SourcePinner {
                             List<InputSplit> objects =
                                     listing.glob().isEmpty()
                                             ? List.of()
-                                            : listInputs(listing.glob(), listing.directoryName());
+                                            : listPlannedInputs(listing);
                             addFileCount(
                                     objects.size()
                                             * sourceCountsByListing.getOrDefault(listing, 0L));
@@ -187,6 +196,15 @@ final class SourcePinner {
     private synchronized void addPlanBytes(long byteCount) throws RequestRefusedException {
         planBytes += byteCount;
         SizeLimits.checkLimit("the plan size in bytes", planBytes, SizeLimits.MAX_PLAN_BYTES);
+    }
+
+    private List<InputSplit> listPlannedInputs(Listing listing) throws IOException {
+        List<InputSplit> objects = listInputs(listing.glob(), listing.directoryName());
+        PlannedListing planned = plannedListings.get(listing);
+        return planned == null
+                ? objects
+                : PlannedListings.selectPlannedFiles(planned, objects)
+                        .orElseThrow(() -> new StalePlanException(listing.glob()));
     }
 
     private List<InputSplit> listInputs(String glob, String directoryName) throws IOException {

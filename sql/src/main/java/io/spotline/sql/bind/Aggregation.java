@@ -35,6 +35,7 @@ final class Aggregation {
     private final Column distinctIndex = new Column("distinct_index", INTEGER);
     private final Column duplicateCount = new Column("duplicate_count", BIGINT);
     private final Column setIndex = new Column("set_index", INTEGER);
+    private final GroupingKeys groupingKeys;
     private final List<DistinctValue> distinctValues = new ArrayList<>();
     private final List<Fold> distinctFolds = new ArrayList<>();
     private final List<Fold> folds = new ArrayList<>();
@@ -42,14 +43,16 @@ final class Aggregation {
     private List<SortKey> order = List.of();
     private boolean hasOrderedPlainFold;
 
-    boolean isEmpty() {
-        return folds.isEmpty() && distinctFolds.isEmpty() && groupingCalls.isEmpty();
+    Aggregation(GroupingKeys groupingKeys) {
+        this.groupingKeys = groupingKeys;
     }
 
-    boolean isResult(Column column) {
-        return groupingCalls.containsKey(column)
-                || Plan.concatLists(folds, distinctFolds).stream()
-                        .anyMatch(fold -> fold.column().equals(column));
+    GroupingKeys getKeys() {
+        return groupingKeys;
+    }
+
+    boolean isEmpty() {
+        return folds.isEmpty() && distinctFolds.isEmpty() && groupingCalls.isEmpty();
     }
 
     static Expression filterState(Expression state, Expression filter) {
@@ -142,7 +145,11 @@ final class Aggregation {
             throw new QueryException("DISTINCT aggregates beside ordered ones are unsupported");
         }
         List<Assignment> keys =
-                sets.stream().flatMap(Set::stream).distinct().map(Assignment::createFor).toList();
+                sets.stream()
+                        .flatMap(Set::stream)
+                        .distinct()
+                        .map(groupingKeys::getAssignment)
+                        .toList();
         Map<Expression, Expression> replacements = new HashMap<>();
         keys.forEach(key -> replacements.put(key.value(), key.column()));
         groupingCalls.forEach(

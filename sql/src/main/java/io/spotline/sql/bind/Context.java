@@ -3,9 +3,9 @@ package io.spotline.sql.bind;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.sql.parse.Script;
 import io.spotline.sql.parse.SqlException;
+import io.spotline.sql.parse.SyntaxComparator;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.table.TableFunctions;
-import java.util.IdentityHashMap;
 import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
@@ -15,7 +15,7 @@ record Context(
         Script script,
         QueryText queryText,
         TableFunctions tableFunctions,
-        IdentityHashMap<Scope.NamedQuery, Relation> sharedRelations) {
+        NamedRelations namedRelations) {
     /** Gives the errors of {@code action} that have no position that of {@code node}. */
     <T> T bindAt(SqlNode node, Supplier<T> action) {
         try {
@@ -23,6 +23,19 @@ record Context(
         } catch (QueryException | MalformedRecordException exception) {
             throw createError(node, String.valueOf(exception.getMessage()));
         }
+    }
+
+    void runAt(SqlNode node, Runnable action) {
+        bindAt(
+                node,
+                () -> {
+                    action.run();
+                    return node;
+                });
+    }
+
+    boolean hasSameSyntax(SqlNode first, SqlNode second) {
+        return new SyntaxComparator(script).hasSameSyntax(first, second);
     }
 
     SqlException createError(SqlNode node, String message) {

@@ -77,6 +77,19 @@ record ExpressionBinder(
     }
 
     Expression bindExpression(SqlNode node) {
+        return replaceKey(findRepeatedKey(node).orElseGet(() -> bindNode(node)));
+    }
+
+    private Optional<Expression> findRepeatedKey(SqlNode node) {
+        return aggregation == null ? Optional.empty() : aggregation.getKeys().findRepeatedKey(node);
+    }
+
+    /** Takes a value that the query spells out. */
+    Expression replaceKey(Expression value) {
+        return aggregation == null ? value : aggregation.getKeys().replaceComputedKey(value);
+    }
+
+    private Expression bindNode(SqlNode node) {
         return context.bindAt(
                 node,
                 () ->
@@ -102,14 +115,16 @@ record ExpressionBinder(
 
     /** Binds a condition for which null is as good as false, so IN needs no checks of nulls. */
     Expression bindFilter(@Nullable SqlNode node) {
-        if (!(node instanceof SqlCall call)) {
+        if (!(node instanceof SqlCall call) || findRepeatedKey(call).isPresent()) {
             return node == null ? Literal.TRUE : bindCondition(node);
         }
         return switch (call.getKind()) {
-            case AND, OR -> bindJunction(call, this::bindFilter);
+            case AND, OR -> replaceKey(bindJunction(call, this::bindFilter));
             case IN, SOME ->
-                    context.bindAt(
-                            call, () -> bindQuantified(call, /* distinguishesNull= */ false));
+                    replaceKey(
+                            context.bindAt(
+                                    call,
+                                    () -> bindQuantified(call, /* distinguishesNull= */ false)));
             default -> bindCondition(call);
         };
     }
@@ -148,7 +163,7 @@ record ExpressionBinder(
         List<String> names = identifier.names;
         Optional<Expression> value =
                 identifier.isStar() ? Optional.empty() : scope.findValue(names);
-        return value.or(() -> new Scope(null, aliases, null).findValue(names))
+        return value.or(() -> Scope.EMPTY.withFields(aliases).findValue(names))
                 .orElseThrow(
                         () -> {
                             ScalarFunctions.rejectNondeterministic(
@@ -307,15 +322,7 @@ record ExpressionBinder(
                     ListFunctions.getField(
                             bindExpression(call.operand(0)), call.operand(1).toString());
             case ARRAY_VALUE_CONSTRUCTOR -> ListFunctions.createList(bindExpressions(operands));
-            case DATE_TRUNC -> {
-                // The parser takes a column such as "day" for the unit, as in BigQuery.
-                SqlNode time =
-                        operands.getLast() instanceof SqlIntervalQualifier unit
-                                ? new SqlIdentifier(getUnitName(unit), unit.getParserPosition())
-                                : operands.getLast();
-                yield ScalarFunctions.createCall(
-                        name, bindExpressions(List.of(operands.getFirst(), time)));
-            }
+
             case TRIM -> {
                 String side = call.operand(0).toString();
                 String function =

@@ -138,17 +138,9 @@ record FromBinder(Context context, Scope outer) {
                                         new QueryException(
                                                 "the table \"%s\" does not exist; read files with a function such as read_parquet('path')"
                                                         .formatted(name)));
-        Relation relation = context.sharedRelations().get(query);
-        if (relation == null) {
-            relation =
-                    new QueryBinder(query.context(), query.scope())
-                            .bindQuery(query.query())
-                            .share();
-            if (relation.plan() instanceof Plan.Shared) {
-                context.sharedRelations().put(query, relation);
-            }
-        }
-        return relation.projectFields(name, query.columnNames());
+        return context.namedRelations()
+                .bindReference(name, query)
+                .projectFields(name, query.columnNames());
     }
 
     private Relation bindUnnest(SqlCall call, Scope lateral) {
@@ -294,7 +286,8 @@ record FromBinder(Context context, Scope outer) {
                     };
             fields.add(conditions.size(), new Field(pair.getFirst().name(), merged));
             conditions.add(
-                    Comparisons.compareValues(Operator.EQUAL, values.getFirst(), values.getLast()));
+                    Comparisons.compareValues(
+                            Operator.EQUAL, pair.getFirst().value(), pair.getLast().value()));
         }
         return Operation.createAnd(conditions);
     }

@@ -82,7 +82,8 @@ final class InfixChain {
     private void applyOperators(int minPrecedence) {
         while (!operators.isEmpty() && operators.element().precedence >= minPrecedence) {
             Expression right = operands.pop();
-            operands.push(operators.pop().createCall.apply(operands.pop(), right));
+            operands.push(
+                    binder.replaceKey(operators.pop().createCall.apply(operands.pop(), right)));
         }
     }
 }

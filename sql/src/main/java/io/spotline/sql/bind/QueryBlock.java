@@ -62,11 +62,27 @@ final class QueryBlock {
         subquery.getColumns().forEach(column -> pendingByColumn.put(column, pending));
     }
 
-    void addWindow(SqlNode node, List<Expression> partition, List<SortKey> order, WindowCall call) {
+    /** Returns the column of {@code call}, or that of an equal pending call. */
+    Column addWindow(
+            SqlNode node, List<Expression> partition, List<SortKey> order, WindowCall call) {
+        for (Map.Entry<Column, Pending> other : pendingByColumn.entrySet()) {
+            if (isWindow(other.getValue())
+                    && other.getValue()
+                            .plan
+                            .equals(
+                                    new Plan.Window(
+                                            placeholder,
+                                            partition,
+                                            order,
+                                            List.of(call.withColumn(other.getKey()))))) {
+                return other.getKey();
+            }
+        }
         pendingByColumn.put(
                 call.column(),
                 new Pending(
                         node, new Plan.Window(placeholder, partition, order, List.of(call)), null));
+        return call.column();
     }
 
     boolean isWindowColumn(Column column) {

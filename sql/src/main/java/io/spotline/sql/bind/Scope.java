@@ -4,34 +4,36 @@ import io.spotline.sql.function.ListFunctions;
 import io.spotline.sql.plan.Expression;
 import io.spotline.sql.plan.QueryException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
-/** The fields of one FROM clause or one named query, inside the enclosing scopes. */
-record Scope(@Nullable Scope outer, List<Field> fields, @Nullable QueryName queryName) {
-    static final Scope EMPTY = new Scope(null, List.of(), null);
+/**
+ * The fields of one FROM clause, or named queries, inside the enclosing scopes.
+ *
+ * @param queriesByName ignores the case of names
+ */
+record Scope(@Nullable Scope outer, List<Field> fields, Map<String, NamedQuery> queriesByName) {
+    static final Scope EMPTY = new Scope(null, List.of(), Map.of());
 
     /** A view or an item of WITH. References bind it in its own context and scope. */
     record NamedQuery(List<String> columnNames, SqlNode query, Context context, Scope scope) {}
 
-    record QueryName(String name, NamedQuery query) {}
-
     Scope withFields(List<Field> innerFields) {
-        return new Scope(this, innerFields, null);
+        return new Scope(this, innerFields, Map.of());
     }
 
     Scope withQuery(String name, List<String> columnNames, SqlNode query, Context context) {
-        return withQuery(name, new NamedQuery(columnNames, query, context, this));
-    }
-
-    Scope withQuery(String name, NamedQuery query) {
-        return new Scope(this, List.of(), new QueryName(name, query));
+        Map<String, NamedQuery> queries = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        queries.put(name, new NamedQuery(columnNames, query, context, this));
+        return new Scope(this, List.of(), queries);
     }
 
     Optional<NamedQuery> findQuery(String name) {
-        if (queryName != null && queryName.name.equalsIgnoreCase(name)) {
-            return Optional.of(queryName.query);
+        if (queriesByName.containsKey(name)) {
+            return Optional.of(queriesByName.get(name));
         }
         return outer == null ? Optional.empty() : outer.findQuery(name);
     }

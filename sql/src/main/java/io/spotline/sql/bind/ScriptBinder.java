@@ -26,7 +26,10 @@ import org.apache.calcite.sql.SqlNode;
 public final class ScriptBinder {
     private final Context context;
     private final List<Output> outputs = new ArrayList<>();
-    private Scope scope = Scope.EMPTY;
+    // A view finds the definitions that are current when it is referenced.
+    private final Map<String, Scope.NamedQuery> viewsByName =
+            new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Scope scope = new Scope(null, List.of(), viewsByName);
     private boolean hasSelect;
 
     private ScriptBinder(Context context, Map<QueryText, Scope.NamedQuery> boundTables) {
@@ -42,9 +45,7 @@ public final class ScriptBinder {
                             if (!boundTables.containsKey(table)) {
                                 boundTables.put(table, bindTable(name, table, boundTables));
                             }
-                            scope =
-                                    scope.withQuery(
-                                            name, Objects.requireNonNull(boundTables.get(table)));
+                            viewsByName.put(name, Objects.requireNonNull(boundTables.get(table)));
                         });
     }
 
@@ -53,7 +54,7 @@ public final class ScriptBinder {
         Script script = new Script(query.text(), "");
         ScriptBinder binder =
                 new ScriptBinder(
-                        new Context(script, query, tableFunctions, new IdentityHashMap<>()),
+                        new Context(script, query, tableFunctions, new NamedRelations()),
                         new IdentityHashMap<>());
         binder.bindStatements(script.getStatements());
         return binder.outputs;
@@ -73,7 +74,7 @@ public final class ScriptBinder {
         ScriptBinder binder =
                 new ScriptBinder(
                         new Context(
-                                script, table, context.tableFunctions(), context.sharedRelations()),
+                                script, table, context.tableFunctions(), context.namedRelations()),
                         boundTables);
         binder.bindStatements(views);
         return new Scope.NamedQuery(
@@ -83,20 +84,22 @@ public final class ScriptBinder {
     private void bindStatements(List<Statement> statements) {
         for (Statement statement : statements) {
             try {
-                scope = context.bindAt(statement.query(), () -> bindStatement(statement));
+                context.runAt(statement.query(), () -> bindStatement(statement));
             } catch (StackOverflowError _) {
                 throw context.createError(statement.query(), QueryException.NESTING_MESSAGE);
             }
         }
     }
 
-    /** Returns the scope of the following statements. */
-    private Scope bindStatement(Statement statement) {
+    private void bindStatement(Statement statement) {
         if (statement instanceof Statement.CreateView view) {
             if (!view.replaces() && scope.findQuery(view.name()).isPresent()) {
                 throw new QueryException("the view \"%s\" already exists".formatted(view.name()));
             }
-            return scope.withQuery(view.name(), view.columnNames(), view.query(), context);
+            scope.findQuery(view.name()).ifPresent(context.namedRelations()::invalidateQuery);
+            viewsByName.put(
+                    view.name(),
+                    new Scope.NamedQuery(view.columnNames(), view.query(), context, scope));
         } else if (hasSelect || (statement instanceof Statement.Select && !outputs.isEmpty())) {
             throw new QueryException("a script has either one SELECT, or COPY statements");
         } else if (statement instanceof Statement.Copy copy) {
@@ -118,7 +121,6 @@ public final class ScriptBinder {
             hasSelect = true;
             addOutput(Output.RESULT_NAME, new Output.Format.Result(), statement.query());
         }
-        return scope;
     }
 
     private void addOutput(String name, Output.Format format, SqlNode query) {

@@ -41,7 +41,11 @@ final class SelectBinder {
     private final SqlSelect select;
     private final Scope scope;
     private final QueryBlock block;
-    private final Aggregation aggregation = new Aggregation();
+    private final GroupingKeys groupingKeys;
+    private final Aggregation aggregation;
+    // The items before they are bound. A placeholder stands for each that is not part of a star.
+    private final List<Field> unboundItems = new ArrayList<>();
+    private final Map<Expression, SqlNode> nodesByPlaceholder = new HashMap<>();
     private final List<Field> items = new ArrayList<>();
     private final ExpressionBinder rowBinder;
     // The node of each expression that is computed after the aggregation, for errors.
@@ -50,6 +54,8 @@ final class SelectBinder {
     SelectBinder(Context context, Scope outer, SqlSelect select) {
         this.context = context;
         this.select = select;
+        groupingKeys = new GroupingKeys(context);
+        aggregation = new Aggregation(groupingKeys);
         Relation input =
                 select.getFrom() == null
                         ? new Relation(Plan.Range.createSingleRow(), List.of())
@@ -62,7 +68,11 @@ final class SelectBinder {
     Relation bindSelect(List<SqlNode> orderNodes, long offset, long count) {
         block.addFilter(rowBinder.bindFilter(select.getWhere()));
         ExpressionBinder itemBinder = rowBinder.withFunctions(aggregation, select.getWindowList());
-        select.getSelectList().forEach(item -> bindItem(item, itemBinder));
+        select.getSelectList().forEach(this::addItem);
+        List<Set<Expression>> sets =
+                multiplySets(Objects.requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY));
+        unboundItems.forEach(
+                item -> items.add(new Field(item.name(), bindItem(item.value(), itemBinder))));
         ExpressionBinder resultBinder = itemBinder.withAliases(List.copyOf(items));
         Expression having =
                 recordResult(
@@ -79,6 +89,7 @@ final class SelectBinder {
                                 recordResult(
                                         node,
                                         findItem(node, items)
+                                                .or(() -> findRepeatedItem(node))
                                                 .orElseGet(
                                                         () -> resultBinder.bindExpression(node))));
         if (having.findColumns().stream().anyMatch(block::isWindowColumn)) {
@@ -86,7 +97,8 @@ final class SelectBinder {
         }
         boolean isGrouped =
                 select.getGroup() != null || select.getHaving() != null || !aggregation.isEmpty();
-        UnaryOperator<Expression> mapResult = isGrouped ? planGroups() : UnaryOperator.identity();
+        UnaryOperator<Expression> mapResult =
+                isGrouped ? planGroups(sets) : UnaryOperator.identity();
         block.addFilter(mapResult.apply(having));
         items.replaceAll(item -> new Field(item.name(), mapResult.apply(item.value())));
         order = SortKey.mapValues(order, mapResult);
@@ -105,32 +117,61 @@ final class SelectBinder {
         return result;
     }
 
-    private void bindItem(SqlNode item, ExpressionBinder binder) {
+    private void addItem(SqlNode item) {
         if (item instanceof SqlIdentifier star && star.isStar()) {
             addStar(star, List.of());
         } else if (item instanceof SqlStarExclude exclude) {
             addStar(exclude.getStarIdentifier(), exclude.getExcludeList());
         } else {
-            SqlNode value = item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
-            items.add(
-                    new Field(deriveName(item), recordResult(value, binder.bindExpression(value))));
+            Column placeholder = new Column("item", SqlType.Scalar.UNKNOWN);
+            nodesByPlaceholder.put(
+                    placeholder, item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item);
+            unboundItems.add(new Field(deriveName(item), placeholder));
         }
     }
 
+    private Expression bindItem(Expression item, ExpressionBinder binder) {
+        SqlNode node = nodesByPlaceholder.get(item);
+        return node == null
+                ? recordResult(select.getSelectList(), binder.replaceKey(item))
+                : recordResult(node, binder.bindExpression(node));
+    }
+
+    /** Binding {@code node} again would give its subqueries and windows other columns. */
+    private Optional<Expression> findRepeatedItem(SqlNode node) {
+        for (int index = 0; index < items.size(); index++) {
+            SqlNode item = nodesByPlaceholder.get(unboundItems.get(index).value());
+            if (item != null && context.hasSameSyntax(item, node)) {
+                return Optional.of(items.get(index).value());
+            }
+        }
+        return Optional.empty();
+    }
+
     private void addStar(SqlIdentifier star, List<SqlNode> exclusions) {
-        List<Field> fields =
-                new ArrayList<>(
-                        scope.listFields(
-                                String.join(".", star.names.subList(0, star.names.size() - 1))));
+        String tableName = getQualifier(star);
+        List<Field> fields = new ArrayList<>(scope.listFields(tableName));
         for (SqlNode exclusion : exclusions) {
-            Expression excluded = rowBinder.bindExpression(exclusion);
-            fields.removeIf(field -> field.value().equals(excluded));
+            SqlIdentifier name = (SqlIdentifier) exclusion;
+            String qualifier = name.isSimple() ? tableName : getQualifier(name);
+            List<Field> matches =
+                    Field.findMatches(scope.listFields(qualifier), name.names.getLast());
+            if (matches.isEmpty()
+                    || !(tableName.isEmpty() || tableName.equalsIgnoreCase(qualifier))) {
+                throw context.createError(
+                        name, "EXCLUDE has %s, which is no column of %s".formatted(name, star));
+            }
+            // The column of a USING can have the value of a hidden one.
+            fields.removeIf(field -> Field.listValues(matches).contains(field.value()));
         }
         if (fields.isEmpty()) {
             throw context.createError(star, star + " matches no column");
         }
-        fields.forEach(
-                field -> items.add(new Field(field.name(), recordResult(star, field.value()))));
+        unboundItems.addAll(fields);
+    }
+
+    private static String getQualifier(SqlIdentifier name) {
+        return String.join(".", name.names.subList(0, name.names.size() - 1));
     }
 
     private String deriveName(SqlNode node) {
@@ -149,7 +190,7 @@ final class SelectBinder {
                     deriveName(call.operand(0));
             case SqlCall call when call.getOperator() instanceof SqlFunction ->
                     ExpressionBinder.getFunctionName(call);
-            default -> "column" + (items.size() + 1);
+            default -> "column" + (unboundItems.size() + 1);
         };
     }
 
@@ -177,21 +218,21 @@ final class SelectBinder {
     }
 
     /** Returns the function that expresses a result by the keys and aggregates. */
-    private UnaryOperator<Expression> planGroups() {
-        SqlNodeList group = Objects.requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY);
-        List<Set<Expression>> sets = multiplySets(group);
+    private UnaryOperator<Expression> planGroups(List<Set<Expression>> sets) {
         Set<Column> inputColumns = new HashSet<>(block.getPlan().getColumns());
         Map<Expression, Expression> replacements = aggregation.planGroups(block, sets);
         Map<Expression, Expression> innerReplacements = new HashMap<>(replacements);
-        innerReplacements.keySet().removeIf(key -> key instanceof Literal);
+        innerReplacements
+                .keySet()
+                .removeIf(key -> key instanceof Literal || groupingKeys.isDerivedKey(key));
         block.mapPendingExpressions(expression -> expression.substitute(innerReplacements));
         // A constant key replaces only a whole result.
         UnaryOperator<Expression> mapResult =
                 result ->
                         Objects.requireNonNullElseGet(
-                                result.equals(Literal.TRUE)
-                                        ? result
-                                        : replacements.get(Casts.resolveUnknown(result)),
+                                result instanceof Literal && !result.equals(Literal.TRUE)
+                                        ? replacements.get(Casts.resolveUnknown(result))
+                                        : null,
                                 () -> result.substitute(innerReplacements));
         nodesByResult.forEach(
                 (result, node) -> {
@@ -270,15 +311,16 @@ final class SelectBinder {
                 node instanceof SqlIdentifier name
                         && name.isSimple()
                         && !Field.findMatches(scope.listFields(""), name.getSimple()).isEmpty();
+        Optional<Expression> item = isInputColumn ? Optional.empty() : findItem(node, unboundItems);
+        SqlNode written = item.map(nodesByPlaceholder::get).orElse(node);
         Expression key =
-                (isInputColumn ? Optional.<Expression>empty() : findItem(node, items))
-                        .orElseGet(() -> rowBinder.bindExpression(node));
-        if (key.findColumns().stream().anyMatch(block::isWindowColumn)
-                || block.findInputs(key).stream().anyMatch(aggregation::isResult)) {
-            throw new QueryException("aggregates and window functions are not allowed in GROUP BY");
-        } else if (key.type() == SqlType.Scalar.INTERVAL) {
+                item.filter(value -> !nodesByPlaceholder.containsKey(value))
+                        .or(() -> groupingKeys.findRepeatedKey(written))
+                        .orElseGet(() -> rowBinder.bindExpression(written));
+        if (key.type() == SqlType.Scalar.INTERVAL) {
             throw new QueryException("grouping by an interval is unsupported");
         }
+        groupingKeys.addKey(written, Casts.resolveUnknown(key));
         return Casts.resolveUnknown(key);
     }
 

@@ -12,6 +12,7 @@ import io.spotline.sql.plan.SqlType.Scalar;
 import io.spotline.sql.runtime.Integers;
 import java.util.List;
 import java.util.Locale;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 
@@ -22,7 +23,11 @@ final class TypeNames {
     static Expression castValue(Expression value, SqlDataTypeSpec spec) {
         String name = String.join(".", spec.getTypeName().names).toLowerCase(Locale.ROOT);
         return spec.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic
-                ? castValue(value, name, basic.getPrecision(), Math.max(0, basic.getScale()))
+                ? castValue(
+                        value,
+                        name,
+                        basic.getPrecision(),
+                        basic.getScale() == RelDataType.SCALE_NOT_SPECIFIED ? 0 : basic.getScale())
                 : castValue(value, name, -1, 0);
     }
 
@@ -68,9 +73,12 @@ final class TypeNames {
     private static SqlType getDecimalType(Expression value, int precision, int scale) {
         if (precision < 0 && value.type().isNumeric() && !value.type().isFloatingPoint()) {
             return Casts.getDecimalType(value);
-        } else if (precision < 1 || precision > Decimal.MAX_PRECISION || scale > precision) {
+        } else if (precision < 1
+                || precision > Decimal.MAX_PRECISION
+                || scale < 0
+                || scale > precision) {
             throw new QueryException(
-                    "write DECIMAL(precision, scale), with scale <= precision <= 38");
+                    "write DECIMAL(precision, scale), with 0 <= scale <= precision <= 38");
         }
         return new Decimal(precision, scale);
     }

@@ -2,6 +2,7 @@ package io.spotline.sql.bind;
 
 import static io.spotline.sql.plan.SqlType.Scalar.BIGINT;
 import static io.spotline.sql.plan.SqlType.Scalar.DOUBLE;
+import static io.spotline.sql.plan.SqlType.Scalar.INTEGER;
 
 import io.spotline.sql.function.AggregateFunctions;
 import io.spotline.sql.function.Arithmetic;
@@ -193,7 +194,7 @@ final class WindowBinder {
                     Call.create(
                             Integers.class,
                             "computeTile",
-                            BIGINT,
+                            INTEGER,
                             addCounter(Kind.ROW_NUMBER, UNBOUNDED, UNBOUNDED),
                             countRows(),
                             Literal.createLong(binder.bindCount(call.arguments().getFirst())));
@@ -259,12 +260,11 @@ final class WindowBinder {
             Bound first,
             Bound last) {
         Column column = new Column("window", argument.type());
-        binder.block()
+        return binder.block()
                 .addWindow(
                         over,
                         partition,
                         order,
                         new WindowCall(column, kind, argument, merge, index, first, last));
-        return column;
     }
 }

@@ -17,6 +17,7 @@ import io.spotline.sql.plan.SortKey;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.runtime.Doubles;
 import io.spotline.sql.runtime.Integers;
+import io.spotline.sql.runtime.Values;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -111,9 +112,22 @@ final class JobBuilder {
 
     /** Returns a value whose encodings are equal if SQL's values are. */
     static Expression normalizeKey(Expression value) {
-        return value.type().isFloatingPoint()
-                ? Call.create(Doubles.class, "normalizeZero", value.type(), value)
+        return hasFloatingPoint(value.type())
+                ? Call.create(
+                        value.type().isFloatingPoint() ? Doubles.class : Values.class,
+                        "normalizeZero",
+                        value.type(),
+                        value)
                 : value;
+    }
+
+    private static boolean hasFloatingPoint(SqlType type) {
+        return switch (type) {
+            case SqlType.ListType(SqlType elementType) -> hasFloatingPoint(elementType);
+            case SqlType.Struct(List<SqlType.Struct.Field> fields) ->
+                    fields.stream().anyMatch(field -> hasFloatingPoint(field.type()));
+            default -> type.isFloatingPoint();
+        };
     }
 
     static Expression toLong(Expression integer) {

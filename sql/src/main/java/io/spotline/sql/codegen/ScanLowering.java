@@ -3,6 +3,8 @@ package io.spotline.sql.codegen;
 import static io.spotline.sql.codegen.DefineMethod.PIPELINE;
 
 import io.spotline.sql.codegen.RowType.Component;
+import io.spotline.sql.function.TextTypes;
+import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Call;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Reads a table, and passes the scan's hints and any {@code keyConditions} to its format. */
@@ -122,37 +125,55 @@ record ScanLowering(JobBuilder job, Plan.Scan scan, List<Operand> keyConditions)
         return bounds.min > Long.MIN_VALUE || bounds.max < Long.MAX_VALUE;
     }
 
+    /** Reads all fields as text, so that the parsers which inferred the types convert them. */
     private Rows readCsv(Table.Format.Csv csv) {
-        List<Table.StoredColumn> stored = new ArrayList<>();
-        List<Column> columns = new ArrayList<>();
-        for (Table.StoredColumn candidate : scan.table().columns()) {
+        List<Table.StoredColumn> fields = new ArrayList<>();
+        List<Column> texts = new ArrayList<>();
+        List<Assignment> values = new ArrayList<>();
+        for (Table.StoredColumn stored : scan.table().columns()) {
             Optional<Column> column =
                     scan.columns().stream()
-                            .filter(other -> other.getName().equals(candidate.name()))
+                            .filter(other -> other.getName().equals(stored.name()))
                             .findFirst();
             if (column.isPresent()
                     || !csv.hasHeader()
-                    || (scan.columns().isEmpty() && stored.isEmpty())) {
-                stored.add(
-                        column.isPresent()
-                                ? candidate
-                                : new Table.StoredColumn(
-                                        candidate.name(), SqlType.Scalar.VARCHAR, true));
-                columns.add(column.orElseGet(() -> new Column("unused", SqlType.Scalar.VARCHAR)));
+                    || (scan.columns().isEmpty() && fields.isEmpty())) {
+                Column text = new Column(stored.name(), SqlType.Scalar.VARCHAR);
+                fields.add(new Table.StoredColumn(stored.name(), text.type(), true));
+                texts.add(text);
+                column.ifPresent(
+                        value ->
+                                values.add(
+                                        new Assignment(
+                                                value,
+                                                TextTypes.convertText(
+                                                        text,
+                                                        stored.type(),
+                                                        value.getName(),
+                                                        "add all_varchar => true, and cast it"))));
             }
         }
-        RowType type = describeRecord(stored);
-        Operand dataset =
+        RowType textType = describeRecord(fields);
+        JobBuilder.RowFunction convert =
+                job.createRowFunction(
+                        Function.class, values, Parameter.fromRecord(job.classes, textType, texts));
+        Operand options =
+                job.define.addCall(
+                        Steps.class,
+                        "createCsvOptions",
+                        csv.separator(),
+                        csv.hasHeader(),
+                        csv.skipsEmptyRows() ? null : csv.nullMarker());
+        return convert.wrapDataset(
                 job.define.addCall(
                         Steps.class,
                         "readCsv",
                         PIPELINE,
                         scan.table().glob(),
-                        type,
-                        csv.separator(),
-                        csv.hasHeader(),
-                        csv.skipsEmptyRows() ? null : csv.nullMarker());
-        return Rows.fromRecords(dataset, type, Parameter.fromRecord(job.classes, type, columns));
+                        options,
+                        textType,
+                        convert.type(),
+                        convert.function()));
     }
 
     private RowType describeRecord(List<Table.StoredColumn> columns) {

@@ -4,6 +4,7 @@ import static io.spotline.sql.plan.SqlType.Scalar.BIGINT;
 import static io.spotline.sql.plan.SqlType.Scalar.BOOLEAN;
 import static io.spotline.sql.plan.SqlType.Scalar.DOUBLE;
 import static io.spotline.sql.plan.SqlType.Scalar.INTEGER;
+import static io.spotline.sql.plan.SqlType.Scalar.REAL;
 import static io.spotline.sql.plan.SqlType.Scalar.VARCHAR;
 
 import io.spotline.api.Sketches;
@@ -140,7 +141,10 @@ public final class AggregateFunctions {
         Expression second = arguments.getLast();
         return switch (name) {
             case "count" -> countValues(value);
-            case "sum" -> sumValues(arguments.getFirst());
+            case "sum" -> {
+                Expression sum = sumValues(arguments.getFirst());
+                yield value.type() == REAL ? Casts.castValue(sum, REAL) : sum;
+            }
             case "avg" -> {
                 Expression sum = sumValues(arguments.getFirst());
                 yield Arithmetic.DIVIDE.createCall(
@@ -155,8 +159,13 @@ public final class AggregateFunctions {
                     addFold(Casts.coerceValue(second, BOOLEAN), Aggregates.class, "selectMin");
             case "bool_or" ->
                     addFold(Casts.coerceValue(second, BOOLEAN), Aggregates.class, "selectMax");
-            case "bit_and" -> addFold(Casts.coerceValue(second, BIGINT), Integers.class, "andBits");
-            case "bit_or" -> addFold(Casts.coerceValue(second, BIGINT), Integers.class, "orBits");
+            case "bit_and", "bit_or" ->
+                    Casts.castValue(
+                            addFold(
+                                    Casts.coerceValue(second, BIGINT),
+                                    Integers.class,
+                                    name.equals("bit_and") ? "andBits" : "orBits"),
+                            Casts.findIntegerType(arguments));
             case "variance", "var_samp", "covar_samp" -> computeCovariance(arguments, 1);
             case "var_pop", "covar_pop" -> computeCovariance(arguments, 0);
             case "stddev", "stddev_samp", "stddev_pop" ->

@@ -118,12 +118,12 @@ public enum Arithmetic {
         SqlType first = left.type();
         SqlType second = right.type();
         boolean isAdditive = this == ADD || this == SUBTRACT;
-        if (isAdditive && first == DATE && second.isInteger()) {
+        if (isAdditive && first == DATE && second.isIntegral()) {
             return Call.create(
                     Integers.class, getMethodName(), DATE, left, Casts.castValue(right, INTEGER));
         } else if (this == SUBTRACT && first == DATE && second == DATE) {
             return Call.create(Integers.class, getMethodName(), INTEGER, left, right);
-        } else if (this == MULTIPLY && first == INTERVAL && second.isInteger()) {
+        } else if (this == MULTIPLY && first == INTERVAL && second.isNumeric()) {
             return Intervals.multiplyInterval(left, right);
         } else if (isAdditive
                 && second == INTERVAL
@@ -137,9 +137,9 @@ public enum Arithmetic {
                             TIMESTAMP,
                             Casts.castValue(left, TIMESTAMP),
                             step);
-        } else if ((this == MULTIPLY && first.isInteger() && second == INTERVAL)
+        } else if ((this == MULTIPLY && first.isNumeric() && second == INTERVAL)
                 || (this == ADD
-                        && (first.isInteger() || first == INTERVAL)
+                        && (first.isIntegral() || first == INTERVAL)
                         && (second == DATE || second == TIMESTAMP))) {
             return createTimeCall(right, left);
         }

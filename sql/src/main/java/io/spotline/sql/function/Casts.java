@@ -62,6 +62,19 @@ public final class Casts {
         return resolved.stream().map(value -> widenValue(value, type)).toList();
     }
 
+    /**
+     * Like {@link #unifyTypes}, but REAL beside another number becomes DOUBLE, as for an operator.
+     */
+    public static List<Expression> unifyOperands(Expression left, Expression right) {
+        boolean isMixed =
+                left.type().isNumeric()
+                        && right.type().isNumeric()
+                        && (left.type() == REAL) != (right.type() == REAL);
+        return isMixed
+                ? List.of(castValue(left, DOUBLE), castValue(right, DOUBLE))
+                : unifyTypes(List.of(left, right));
+    }
+
     /** A quoted number keeps its digits beside a decimal, whose scale it would be rounded to. */
     static Expression resolveNumber(Expression value, List<? extends Expression> others) {
         return value instanceof Literal(String text, SqlType type)
@@ -93,7 +106,7 @@ public final class Casts {
             throw new QueryException(
                     "the types %s do not match; add a CAST".formatted(describeTypes(typed)));
         } else if (types.stream().anyMatch(SqlType::isFloatingPoint)) {
-            return DOUBLE;
+            return types.contains(DOUBLE) ? DOUBLE : REAL;
         } else if (types.stream().allMatch(SqlType::isInteger)) {
             return BIGINT;
         }
@@ -107,6 +120,20 @@ public final class Casts {
         return Decimal.createCapped(integerDigitCount + scale, scale);
     }
 
+    /** Returns the type of a function of {@code integers}, which may be quoted literals. */
+    public static SqlType findIntegerType(List<Expression> integers) {
+        return integers.stream()
+                        .allMatch(
+                                value ->
+                                        value.type() == INTEGER
+                                                || (value.type() == UNKNOWN
+                                                        && coerceValue(value, BIGINT)
+                                                                instanceof Literal(Long number, _)
+                                                        && number == number.intValue()))
+                ? INTEGER
+                : BIGINT;
+    }
+
     static String describeTypes(List<? extends Expression> values) {
         return values.stream()
                 .map(value -> value.type().toString())
@@ -116,7 +143,7 @@ public final class Casts {
     static boolean convertsImplicitly(SqlType source, SqlType target) {
         return source.equals(target)
                 || source == UNKNOWN
-                || (source == INTEGER && target == BIGINT)
+                || (source.isIntegral() && target == BIGINT)
                 || (source.isNumeric() && target == DOUBLE)
                 || (source == DATE && target == TIMESTAMP);
     }
@@ -229,6 +256,8 @@ public final class Casts {
                             : castValue(Literal.createText(text), target);
             Simplifier.evaluateConstant(result);
             return result;
+        } else if (target == VARCHAR && source instanceof SqlType.ListType) {
+            return Call.create(Formats.class, "formatArray", VARCHAR, value);
         } else if (target == VARCHAR && source != INTERVAL) {
             return Call.create(Formats.class, "formatValue", VARCHAR, toExternal(value));
         } else if (source == VARCHAR && target == BOOLEAN) {
@@ -269,6 +298,11 @@ public final class Casts {
         } else if (source == VARCHAR) {
             return Call.create(
                     target == DOUBLE ? Doubles.class : Integers.class, "parseText", target, value);
+        } else if (source.isIntegral() && source.getJavaType() == long.class) {
+            Expression integer = Call.create(Integers.class, "toLong", BIGINT, value);
+            return target == DOUBLE
+                    ? Call.create(Doubles.class, "toDouble", DOUBLE, integer)
+                    : integer;
         } else if (source instanceof Decimal) {
             return target == DOUBLE
                     ? Call.create(Decimals.class, "toDouble", DOUBLE, toWideDecimal(value))

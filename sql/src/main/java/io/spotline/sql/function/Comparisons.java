@@ -15,6 +15,8 @@ import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.runtime.Dates;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Comparisons of values whose types may differ. */
 public final class Comparisons {
@@ -22,11 +24,23 @@ public final class Comparisons {
 
     public static Expression compareValues(Operator operator, Expression left, Expression right) {
         List<Expression> operands =
-                Casts.unifyTypes(List.of(narrowToDate(left, right), narrowToDate(right, left)));
+                Casts.unifyOperands(narrowToDate(left, right), narrowToDate(right, left));
         if (operands.getFirst().type() == INTERVAL) {
             throw new QueryException("comparing intervals is unsupported");
         }
         return Operation.create(operator, BOOLEAN, operands);
+    }
+
+    /** Returns {@code left} with the type that PostgreSQL's operator for the two types takes. */
+    static Expression convertLeftOperand(Expression left, Expression right) {
+        SqlType type = left.type();
+        if (type.isInteger() && right.type() instanceof SqlType.Decimal) {
+            return Casts.widenValue(left, Casts.getDecimalType(left));
+        }
+        boolean isConverted =
+                type == SqlType.Scalar.UNKNOWN
+                        || (!type.isFloatingPoint() && right.type().isFloatingPoint());
+        return isConverted ? Casts.unifyOperands(left, right).getFirst() : left;
     }
 
     /** Leaves a date column unconverted beside a constant midnight, so that scans can use it. */
@@ -39,16 +53,34 @@ public final class Comparisons {
                 : value;
     }
 
+    /** Several constant {@code candidates} share one type with {@code value}. */
     public static Expression createIn(Expression value, List<Expression> candidates) {
-        List<Expression> operands = Casts.unifyTypes(Plan.concatLists(List.of(value), candidates));
+        Map<Boolean, List<Expression>> candidatesByConstancy =
+                candidates.stream()
+                        .collect(
+                                Collectors.partitioningBy(
+                                        candidate -> candidate.findColumns().isEmpty()));
+        List<Expression> constants = candidatesByConstancy.getOrDefault(true, List.of());
+        List<Expression> alternatives = new ArrayList<>();
+        if (constants.size() > 1) {
+            alternatives.add(compareWithConstants(value, constants));
+        }
+        (constants.size() > 1 ? candidatesByConstancy.getOrDefault(false, List.of()) : candidates)
+                .forEach(
+                        candidate ->
+                                alternatives.add(compareValues(Operator.EQUAL, value, candidate)));
+        return Operation.createOr(alternatives);
+    }
+
+    private static Expression compareWithConstants(Expression value, List<Expression> constants) {
+        List<Expression> operands = Casts.unifyTypes(Plan.concatLists(List.of(value), constants));
         Expression probe = operands.getFirst();
         List<Expression> literals = new ArrayList<>(List.of(probe));
         List<Expression> alternatives = new ArrayList<>();
         for (Expression candidate : operands.subList(1, operands.size())) {
             if (candidate instanceof Literal literal
                     && literal.value() != null
-                    && !probe.type().isFloatingPoint()
-                    && candidates.size() > 1) {
+                    && !probe.type().isFloatingPoint()) {
                 literals.add(candidate);
             } else {
                 alternatives.add(compareValues(Operator.EQUAL, probe, candidate));

@@ -6,6 +6,7 @@ import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SqlType.Scalar;
 import io.spotline.sql.runtime.Dates;
+import io.spotline.sql.runtime.Doubles;
 import io.spotline.sql.runtime.Interval;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -61,7 +62,13 @@ public final class Intervals {
                 "multiply",
                 Scalar.INTERVAL,
                 interval,
-                Casts.coerceValue(factor, Scalar.BIGINT));
+                factor.type().isNumeric() && !factor.type().isIntegral()
+                        ? Call.create(
+                                Doubles.class,
+                                "toExactLong",
+                                Scalar.BIGINT,
+                                Casts.castValue(factor, Scalar.DOUBLE))
+                        : Casts.coerceValue(factor, Scalar.BIGINT));
     }
 
     private static Expression createUnit(long monthCount, long micros) {

@@ -13,8 +13,6 @@ import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.SqlType.ListType;
 import io.spotline.sql.runtime.Lists;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Lists and structs. */
 public final class ListFunctions {
@@ -61,21 +59,20 @@ public final class ListFunctions {
     public static Expression getField(Expression struct, String name) {
         List<SqlType.Struct.Field> fields =
                 struct.type() instanceof SqlType.Struct type ? type.fields() : List.of();
-        int index =
-                List.<Predicate<String>>of(name::equals, name::equalsIgnoreCase).stream()
-                        .flatMapToInt(
-                                matches ->
-                                        IntStream.range(0, fields.size())
-                                                .filter(
-                                                        other ->
-                                                                matches.test(
-                                                                        fields.get(other).name())))
-                        .findFirst()
-                        .orElseThrow(
-                                () ->
-                                        new QueryException(
-                                                "%.300s has no field \"%s\""
-                                                        .formatted(struct.type(), name)));
+        List<String> names = fields.stream().map(SqlType.Struct.Field::name).toList();
+        List<String> matches =
+                names.contains(name)
+                        ? List.of(name)
+                        : names.stream().filter(name::equalsIgnoreCase).toList();
+        if (matches.size() != 1) {
+            throw new QueryException(
+                    "%.300s has %s field \"%s\""
+                            .formatted(
+                                    struct.type(),
+                                    matches.isEmpty() ? "no" : "more than one",
+                                    name));
+        }
+        int index = names.indexOf(matches.getFirst());
         return Casts.fromExternal(
                 Operation.create(
                         Operator.FIELD,

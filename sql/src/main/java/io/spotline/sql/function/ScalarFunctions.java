@@ -6,7 +6,6 @@ import static io.spotline.sql.plan.SqlType.Scalar.DATE;
 import static io.spotline.sql.plan.SqlType.Scalar.DOUBLE;
 import static io.spotline.sql.plan.SqlType.Scalar.INTEGER;
 import static io.spotline.sql.plan.SqlType.Scalar.TIMESTAMP;
-import static io.spotline.sql.plan.SqlType.Scalar.UNKNOWN;
 import static io.spotline.sql.plan.SqlType.Scalar.VARCHAR;
 
 import io.spotline.sql.plan.Call;
@@ -55,6 +54,8 @@ public final class ScalarFunctions {
                     "localtimestamp",
                     "clock_timestamp");
     private static final int VARIADIC = Integer.MAX_VALUE;
+    // The microseconds of a minute have the most digits.
+    private static final int DATE_FIELD_DIGIT_COUNT = 8;
     private static final Literal SPACE = Literal.createText(" ");
     private static final Literal EMPTY = Literal.createText("");
     private static final Literal ZERO = Literal.createInteger(0);
@@ -107,22 +108,16 @@ public final class ScalarFunctions {
         List<Expression> texts = new ArrayList<>(arguments);
         texts.add(Literal.createText("\\"));
         texts.replaceAll(text -> Casts.coerceValue(text, VARCHAR));
-        if (ignoresCase) {
-            texts.replaceAll(text -> Call.create(Strings.class, "toLowerCase", VARCHAR, text));
-        }
+        SqlType type = new SqlType.Opaque(LikePattern.class);
+        Expression text = texts.getFirst();
         Expression pattern =
-                Call.create(
-                        LikePattern.class,
-                        "compilePattern",
-                        new SqlType.Opaque(LikePattern.class),
-                        texts.get(1),
-                        texts.get(2));
+                Call.create(LikePattern.class, "compilePattern", type, texts.get(1), texts.get(2));
+        if (ignoresCase) {
+            text = Call.create(Strings.class, "toLowerCase", VARCHAR, text);
+            pattern = Call.create(LikePattern.class, "toLowerCase", type, pattern);
+        }
         return Call.create(
-                LikePattern.class,
-                "matchesPattern",
-                BOOLEAN,
-                texts.getFirst(),
-                checkConstant(pattern));
+                LikePattern.class, "matchesPattern", BOOLEAN, text, checkConstant(pattern));
     }
 
     private static void defineConditionals() {
@@ -140,9 +135,8 @@ public final class ScalarFunctions {
                 2,
                 arguments -> {
                     Expression value =
-                            arguments.getFirst().type() == UNKNOWN
-                                    ? Casts.unifyTypes(arguments).getFirst()
-                                    : arguments.getFirst();
+                            Comparisons.convertLeftOperand(
+                                    arguments.getFirst(), arguments.getLast());
                     return Operation.createCase(
                             Comparisons.compareValues(Operator.EQUAL, value, arguments.getLast()),
                             Literal.createNull(value.type()),
@@ -169,7 +163,25 @@ public final class ScalarFunctions {
                 1,
                 VARIADIC,
                 arguments -> selectExtreme("selectMax", Casts.unifyTypes(arguments)));
-        define("cardinality array_length", 1, 1, arguments -> countElements(arguments.getFirst()));
+        define("array_length", 1, 1, arguments -> countElements(arguments.getFirst()));
+        define(
+                "cardinality",
+                1,
+                1,
+                arguments -> {
+                    Expression list = arguments.getFirst();
+                    return ListFunctions.getElementType(list) instanceof ListType
+                            ? Call.create(
+                                    Lists.class,
+                                    "countElements",
+                                    INTEGER,
+                                    Call.create(
+                                            Lists.class,
+                                            "flattenList",
+                                            new SqlType.Opaque(List.class),
+                                            list))
+                            : countElements(list);
+                });
         define(
                 "array_contains list_contains",
                 2,
@@ -200,13 +212,17 @@ public final class ScalarFunctions {
                 1,
                 arguments -> {
                     Expression value = resolveNumber(arguments.getFirst());
-                    return Arithmetic.SUBTRACT.createCall(
-                            Casts.castValue(
-                                    Comparisons.compareValues(Operator.GREATER, value, ZERO),
-                                    INTEGER),
-                            Casts.castValue(
-                                    Comparisons.compareValues(Operator.LESS, value, ZERO),
-                                    INTEGER));
+                    return value.type() instanceof Decimal
+                            ? Call.create(
+                                    Decimals.class,
+                                    "getSign",
+                                    new Decimal(1, 0),
+                                    Casts.toWideDecimal(value))
+                            : Call.create(
+                                    Doubles.class,
+                                    "getSign",
+                                    DOUBLE,
+                                    Casts.castValue(value, DOUBLE));
                 });
         define(
                 "mod",
@@ -242,8 +258,8 @@ public final class ScalarFunctions {
             defineCall(name, StrictMath.class, name, DOUBLE, DOUBLE);
         }
         // Script spells & as <<.
-        defineCall("<< bitand", Integers.class, "andBits", BIGINT, BIGINT, BIGINT);
-        defineCall("bitor", Integers.class, "orBits", BIGINT, BIGINT, BIGINT);
+        define("<< bitand", 2, 2, arguments -> combineBits("andBits", arguments));
+        define("bitor", 2, 2, arguments -> combineBits("orBits", arguments));
     }
 
     private static void defineText() {
@@ -283,15 +299,25 @@ public final class ScalarFunctions {
         defineCall("octet_length", Strings.class, "countBytes", INTEGER, VARCHAR);
         defineCall("lower", Strings.class, "toLowerCase", VARCHAR, VARCHAR);
         defineCall("upper", Strings.class, "toUpperCase", VARCHAR, VARCHAR);
-        defineCall("substring substr", Strings.class, "getSubstring", VARCHAR, VARCHAR, BIGINT);
-        defineCall(
-                "substring substr",
-                Strings.class,
-                "getSubstring",
-                VARCHAR,
-                VARCHAR,
-                BIGINT,
-                BIGINT);
+        defineCall("substr", Strings.class, "getSubstring", VARCHAR, VARCHAR, BIGINT);
+        defineCall("substr", Strings.class, "getSubstring", VARCHAR, VARCHAR, BIGINT, BIGINT);
+        define(
+                "substring",
+                2,
+                3,
+                arguments -> {
+                    // PostgreSQL takes a quoted literal for a pattern, even if it is a number.
+                    if (arguments.stream()
+                            .skip(1)
+                            .allMatch(
+                                    value ->
+                                            Casts.convertsImplicitly(value.type(), VARCHAR)
+                                                    && !Literal.isNull(value))) {
+                        throw new QueryException(
+                                "substring takes no pattern; use regexp_extract, or cast the position to INTEGER");
+                    }
+                    return createCall("substr", arguments);
+                });
         defineCall("left", Strings.class, "getPrefix", VARCHAR, VARCHAR, BIGINT);
         defineCall("right", Strings.class, "getSuffix", VARCHAR, VARCHAR, BIGINT);
         defineCall("strpos", Strings.class, "findPosition", INTEGER, VARCHAR, VARCHAR);
@@ -313,13 +339,19 @@ public final class ScalarFunctions {
         defineCall(
                 "translate3", Strings.class, "translateText", VARCHAR, VARCHAR, VARCHAR, VARCHAR);
         defineCall("split_part", Strings.class, "getPart", VARCHAR, VARCHAR, VARCHAR, BIGINT);
-        defineCall(
+        define(
                 "string_to_array",
-                Strings.class,
-                "splitText",
-                new ListType(VARCHAR),
-                VARCHAR,
-                VARCHAR);
+                2,
+                2,
+                arguments -> {
+                    SqlType type = new ListType(VARCHAR);
+                    Expression text = Casts.coerceValue(arguments.getFirst(), VARCHAR);
+                    Expression separator = Casts.coerceValue(arguments.getLast(), VARCHAR);
+                    return Operation.createCase(
+                            Operation.createIsNull(separator),
+                            Call.create(Strings.class, "splitCharacters", type, text),
+                            Call.create(Strings.class, "splitText", type, text, separator));
+                });
         defineCall("ascii", Strings.class, "getFirstCodePoint", INTEGER, VARCHAR);
         defineCall("chr", Strings.class, "fromCodePoint", VARCHAR, BIGINT);
         defineCall("md5", Strings.class, "computeMd5", VARCHAR, VARCHAR);
@@ -374,12 +406,21 @@ public final class ScalarFunctions {
 
     private static void defineDates() {
         define(
-                "extract date_part",
+                "extract",
                 2,
                 2,
                 arguments -> extractField(getFieldName(arguments.getFirst()), arguments.getLast()));
+        define(
+                "date_part",
+                2,
+                2,
+                arguments -> Casts.castValue(createCall("extract", arguments), DOUBLE));
         for (String name : List.of("year", "quarter", "month", "week", "day", "hour", "minute")) {
-            define(name, 1, 1, arguments -> extractField(name, arguments.getFirst()));
+            define(
+                    name,
+                    1,
+                    1,
+                    arguments -> callWithField("extractField", BIGINT, name, arguments.getFirst()));
         }
         define(
                 "date_trunc",
@@ -481,6 +522,17 @@ public final class ScalarFunctions {
         return Operation.create(Operator.COALESCE, left.type(), List.of(selected, left, right));
     }
 
+    private static Expression combineBits(String methodName, List<Expression> arguments) {
+        Expression bits =
+                Call.create(
+                        Integers.class,
+                        methodName,
+                        BIGINT,
+                        Casts.coerceValue(arguments.getFirst(), BIGINT),
+                        Casts.coerceValue(arguments.getLast(), BIGINT));
+        return Casts.castValue(bits, Casts.findIntegerType(arguments));
+    }
+
     static Expression resolveNumber(Expression value) {
         return value.type().isNumeric() ? value : Casts.coerceValue(value, DOUBLE);
     }
@@ -491,7 +543,7 @@ public final class ScalarFunctions {
         Expression value = resolveNumber(arguments.getFirst());
         Expression digitCount =
                 arguments.size() == 1 ? ZERO : Casts.coerceValue(arguments.getLast(), INTEGER);
-        if (value.type().isFloatingPoint()) {
+        if (value.type().isFloatingPoint() || (value.type().isInteger() && arguments.size() == 1)) {
             value = Casts.castValue(value, DOUBLE);
             return arguments.size() == 1 && !integerMethodName.isEmpty()
                     ? Call.create(StrictMath.class, integerMethodName, DOUBLE, value)
@@ -545,8 +597,14 @@ public final class ScalarFunctions {
 
     private static Expression joinValues(List<Expression> values, Expression separator) {
         Expression texts =
-                ListFunctions.createList(
-                        values.stream().map(value -> Casts.castValue(value, VARCHAR)).toList());
+                ListFunctions.createMixedList(
+                        values.stream()
+                                .map(
+                                        value ->
+                                                value.type() == BOOLEAN
+                                                        ? value
+                                                        : Casts.castValue(value, VARCHAR))
+                                .toList());
         return Call.create(
                 Strings.class, "joinTexts", VARCHAR, texts, Casts.coerceValue(separator, VARCHAR));
     }
@@ -582,7 +640,9 @@ public final class ScalarFunctions {
                     Call.create(
                             Integers.class, "toLong", seconds, Casts.coerceValue(time, TIMESTAMP));
             case "second" -> callWithField("extractField", seconds, "microsecond", time);
-            default -> callWithField("extractField", BIGINT, field, time);
+            default ->
+                    callWithField(
+                            "extractField", new Decimal(DATE_FIELD_DIGIT_COUNT, 0), field, time);
         };
     }
 

@@ -63,7 +63,7 @@ final class CommonSubplans {
 
     private List<Object> describeShape(Plan plan) {
         if (plan instanceof Plan.Shared shared) {
-            return List.of(shared.id());
+            return List.of(shared.id(), shared.columns());
         }
         List<Object> shape = new ArrayList<>(List.of(plan.getClass(), describeParameters(plan)));
         Map<Expression, Expression> replacements = new HashMap<>();
@@ -101,7 +101,8 @@ final class CommonSubplans {
             case Plan.Join join -> join.kind();
             case Plan.Aggregate aggregate when aggregate.order().isEmpty() ->
                     aggregate.folds().stream().map(Fold::merge).toList();
-            case Plan.Filter _, Plan.Project _, Plan.Expand _, Plan.Union _, Plan.Unnest _ ->
+            case Plan.Expand expand -> List.of(expand.rows().size(), expand.columns().size());
+            case Plan.Filter _, Plan.Project _, Plan.Union _, Plan.Unnest _ ->
                     plan.getColumns().size();
             default -> new Object();
         };

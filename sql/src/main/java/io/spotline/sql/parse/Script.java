@@ -1,6 +1,8 @@
 package io.spotline.sql.parse;
 
 import io.spotline.sql.plan.QueryException;
+import io.spotline.sql.plan.SqlType.Decimal;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.parser.SqlParseException;
@@ -21,13 +24,15 @@ import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
 
 /**
- * The statements of a script, with the positions of their nodes. Calcite gets each query with four
+ * The statements of a script, with the positions of their nodes. Calcite gets each query with some
  * of PostgreSQL's forms respelled:
  *
  * <ul>
  *   <li>{@code x::type} as {@code x[CAST($cast AS type)]}, because Babel would cast all of {@code a
  *       + b::int};
- *   <li>{@code INTERVAL '1 day'} as a cast;
+ *   <li>{@code INTERVAL '1 day'}, {@code DATE $day}, {@code 100.} and {@code 1e5} as casts;
+ *   <li>{@code ISNULL} and {@code NOTNULL} with {@code IS};
+ *   <li>the names that are {@link Keywords} in quotes;
  *   <li>{@code &} as {@code <<}, which has its precedence below {@code +};
  *   <li>{@code $name} as {@code ?}.
  * </ul>
@@ -37,6 +42,9 @@ public final class Script {
     public static final String CAST_MARKER = "$cast";
 
     private static final Pattern LINE_END = Pattern.compile("\\r\\n?|\\n");
+    // Calcite would take 100. for an integer, and 1e5 for a DOUBLE.
+    private static final Pattern DECIMAL_SPELLING =
+            Pattern.compile("\\d+\\.|\\.?\\d[\\d.]*e[-+]?\\d{1,3}");
     private static final Set<String> TYPE_SUFFIXES = Set.of("precision", "varying");
     private static final SqlParser.Config CONFIG =
             SqlParser.config()
@@ -48,6 +56,7 @@ public final class Script {
     private final String text;
     private final String errorPrefix;
     private final List<Token> tokens;
+    private final Keywords keywords;
     private final List<Statement> statements = new ArrayList<>();
     // Each token that Calcite gets starts a line, counted over the whole script.
     private final TreeMap<Integer, Token> tokensByLine = new TreeMap<>();
@@ -61,6 +70,7 @@ public final class Script {
         this.errorPrefix = errorPrefix;
         tokens = Token.splitScript(text, this::createError);
         tokens.add(new Token(";", text.stripTrailing().length()));
+        keywords = new Keywords(tokens);
         while (tokenIndex < tokens.size()) {
             if (!acceptText(";")) {
                 statements.add(parseStatement());
@@ -176,20 +186,14 @@ public final class Script {
         for (int depth = 0;
                 !peekToken().matchesText(";")
                         && !(isParenthesized && depth == 0 && peekToken().matchesText(")")); ) {
-            Token token = tokens.get(tokenIndex++);
-            String spelling = token.text();
+            String spelling = respellToken();
+            Token token = tokens.get(tokenIndex - 1);
+            // The first word names the kind of the statement.
+            if (token.offset() != startOffset && keywords.needsQuotes(tokenIndex - 1)) {
+                spelling = '"' + spelling + '"';
+            }
             depth += token.matchesText("(") ? 1 : token.matchesText(")") ? -1 : 0;
-            if (token.matchesText("?")) {
-                throw createError(token.offset(), "write a parameter as $name");
-            } else if (spelling.startsWith("$")) {
-                spelling = "?";
-            } else if (token.matchesText("interval")
-                    && peekToken().isString()
-                    && peekToken().text().matches("(?s).*[A-Za-z].*")) {
-                spelling = "CAST(" + tokens.get(tokenIndex++).text() + " AS \"interval\")";
-            } else if (token.matchesText("&")) {
-                spelling = "<<";
-            } else if (token.matchesText("::")) {
+            if (token.matchesText("::")) {
                 spelling = "[CAST(" + CAST_MARKER + " AS";
                 castDepth = depth;
             } else if (castDepth == depth
@@ -222,8 +226,59 @@ public final class Script {
             throw createError(
                     token.offset(),
                     "syntax error near %.80s%s"
-                            .formatted(token.text(), isGeneric ? "" : ": " + cause));
+                            .formatted(
+                                    token.text(), isGeneric ? suggestQuotes(token) : ": " + cause));
         }
+    }
+
+    /** Consumes one token or a typed literal, and returns its spelling for Calcite. */
+    private String respellToken() {
+        Token token = tokens.get(tokenIndex++);
+        String word = token.text().toLowerCase(Locale.ROOT);
+        boolean precedesParameter = peekToken().text().startsWith("$");
+        boolean isTypedLiteral =
+                word.equals("interval")
+                        ? (precedesParameter && !keywords.isIntervalUnit(tokenIndex + 1))
+                                || (peekToken().isString()
+                                        && peekToken().text().matches("(?s).*[A-Za-z].*"))
+                        : precedesParameter && (word.equals("date") || word.equals("timestamp"));
+        if (isTypedLiteral) {
+            return "CAST(%s AS \"%s\")".formatted(respellToken(), word);
+        } else if (word.startsWith("$")) {
+            // Calcite takes the count of an interval in parentheses.
+            return tokenIndex > 1 && tokens.get(tokenIndex - 2).matchesText("interval")
+                    ? "(?)"
+                    : "?";
+        } else if (DECIMAL_SPELLING.matcher(word).matches()) {
+            BigDecimal number = new BigDecimal(word);
+            boolean fitsDecimal =
+                    Math.max(number.precision(), number.precision() - number.scale())
+                                    <= Decimal.MAX_PRECISION
+                            && number.scale() <= Decimal.MAX_PRECISION;
+            return fitsDecimal ? "CAST(%s AS DECIMAL)".formatted(number.toPlainString()) : word;
+        }
+        return switch (word) {
+            case "?" -> throw createError(token.offset(), "write a parameter as $name");
+            case "&" -> "<<";
+            case "isnull", "notnull" ->
+                    keywords.expectsName(tokenIndex - 1)
+                            ? token.text()
+                            : word.equals("isnull") ? "IS NULL" : "IS NOT NULL";
+            default -> token.text();
+        };
+    }
+
+    /** Calcite reports either an unexpected keyword or the token before it. */
+    private String suggestQuotes(Token token) {
+        int index = tokens.indexOf(token);
+        return IntStream.of(index, index + 1)
+                .filter(other -> keywords.isReserved(other) && keywords.expectsName(other))
+                .mapToObj(
+                        other ->
+                                "; if %1$s is a name, write \"%1$s\""
+                                        .formatted(tokens.get(other).text()))
+                .findFirst()
+                .orElse("");
     }
 
     private Token peekToken() {

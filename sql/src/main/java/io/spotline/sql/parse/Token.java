@@ -40,6 +40,16 @@ public record Token(String text, int offset) {
                 throw createError.apply(token.offset, "the quoted text does not end");
             } else if (token.text.matches("\\.?\\d.*[\\p{L}_]")) {
                 throw createError.apply(token.offset, token.text + " is not a number");
+            } else if (token.text.regionMatches(/* ignoreCase= */ true, 0, "e'", 0, 2)) {
+                String literal =
+                        EscapeStrings.respellLiteral(token.text)
+                                .orElseThrow(
+                                        () ->
+                                                createError.apply(
+                                                        token.offset,
+                                                        "the escapes of %.80s are not Unicode text"
+                                                                .formatted(token.text)));
+                tokens.add(new Token(literal, token.offset));
             } else if (matcher.group("space") == null) {
                 tokens.add(token);
             }

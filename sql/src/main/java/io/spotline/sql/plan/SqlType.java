@@ -25,6 +25,11 @@ public sealed interface SqlType {
         return this == Scalar.INTEGER || this == Scalar.BIGINT;
     }
 
+    /** Includes decimals without a fraction, such as the fields of dates. */
+    default boolean isIntegral() {
+        return isInteger() || (this instanceof Decimal decimal && decimal.scale() == 0);
+    }
+
     default boolean isFloatingPoint() {
         return this == Scalar.REAL || this == Scalar.DOUBLE;
     }

@@ -43,6 +43,10 @@ public record WindowCall(
         return new WindowCall(column, kind, Literal.TRUE, null, 0, unbounded, unbounded);
     }
 
+    public WindowCall withColumn(Column newColumn) {
+        return new WindowCall(newColumn, kind, argument, merge, index, start, end);
+    }
+
     WindowCall mapExpressions(UnaryOperator<Expression> function) {
         return new WindowCall(
                 column,

@@ -8,6 +8,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 import java.util.regex.Matcher;
@@ -65,14 +66,17 @@ public final class Dates {
     }
 
     public static int parseDate(String text) {
-        return toDate(parseTimestamp(text, /* appliesOffset= */ false));
+        return toDate(fromInstant(parseInstant(text, /* appliesOffset= */ false)));
     }
 
+    /** Rounds to microseconds. */
     public static long parseTimestamp(String text) {
-        return parseTimestamp(text, /* appliesOffset= */ true);
+        Instant time = parseInstant(text, /* appliesOffset= */ true);
+        return fromInstant(time.with(ChronoField.NANO_OF_SECOND, 0))
+                + (long) Math.rint(time.getNano() / 1000.0);
     }
 
-    private static long parseTimestamp(String text, boolean appliesOffset) {
+    static Instant parseInstant(String text, boolean appliesOffset) {
         Matcher parts = TIMESTAMP.matcher(text.strip());
         String expected = "a date or time such as 2024-12-31 or 2024-12-31 23:59:00";
         if (!parts.matches()) {
@@ -87,9 +91,8 @@ public final class Dates {
             LocalTime time =
                     parts.group(4) == null ? LocalTime.MIN : LocalTime.parse(parts.group(4));
             boolean hasOffset = appliesOffset && parts.group(5) != null;
-            return fromInstant(
-                    date.atTime(time)
-                            .toInstant(hasOffset ? ZoneOffset.of(parts.group(5)) : ZoneOffset.UTC));
+            return date.atTime(time)
+                    .toInstant(hasOffset ? ZoneOffset.of(parts.group(5)) : ZoneOffset.UTC);
         } catch (DateTimeException _) {
             throw Values.createCastException(text, expected);
         }

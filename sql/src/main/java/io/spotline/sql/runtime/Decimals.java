@@ -96,6 +96,10 @@ public final class Decimals {
         return result;
     }
 
+    public static long getSign(BigDecimal value) {
+        return value.signum();
+    }
+
     public static double toDouble(BigDecimal value) {
         return value.doubleValue();
     }

@@ -3,9 +3,12 @@ package io.spotline.sql.runtime;
 import io.spotline.api.MalformedRecordException;
 import java.math.BigDecimal;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Arithmetic of REAL and DOUBLE, with the same results on every processor. */
 public final class Doubles {
+    private static final Pattern NONZERO_MANTISSA = Pattern.compile("[-+0.]*+[1-9]");
+
     private Doubles() {}
 
     public static double add(double left, double right) {
@@ -44,6 +47,11 @@ public final class Doubles {
         return value + 0.0f;
     }
 
+    /** Returns 0 for NaN. */
+    public static double getSign(double value) {
+        return value > 0 ? 1 : value < 0 ? -1 : 0;
+    }
+
     public static double toDouble(long value) {
         return (double) value;
     }
@@ -68,14 +76,27 @@ public final class Doubles {
         return (long) Math.rint(value);
     }
 
+    /** Throws if {@code value} has a fraction. */
+    public static long toExactLong(double value) {
+        if (value != Math.rint(value)) {
+            throw new MalformedRecordException(value + " is not an integer");
+        }
+        return toLong(value);
+    }
+
     public static double parseText(String text) {
         return switch (text.strip().toLowerCase(Locale.ROOT)) {
-            case "nan" -> Double.NaN;
+            case "nan", "+nan", "-nan" -> Double.NaN;
             case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
             case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
             default -> {
                 String number = Values.checkSyntax(text, Values.NUMBER_SYNTAX, "a number");
-                yield checkOverflow(Double.parseDouble(number), 0, 0);
+                double value = Double.parseDouble(number);
+                if (Double.isInfinite(value)
+                        || (value == 0 && NONZERO_MANTISSA.matcher(number).lookingAt())) {
+                    throw Values.createCastException(text, "in the range of DOUBLE");
+                }
+                yield value;
             }
         };
     }

@@ -1,6 +1,7 @@
 package io.spotline.sql.runtime;
 
 import io.spotline.api.ColumnName;
+import io.spotline.api.MalformedRecordException;
 import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Converts values of external types to text. */
 public final class Formats {
     private static final int MIN_PLAIN_EXPONENT = -4;
-    private static final int MAX_PLAIN_EXPONENT = 14;
+    private static final int MAX_PLAIN_DOUBLE_EXPONENT = 14;
+    private static final int MAX_PLAIN_REAL_EXPONENT = 5;
 
     private Formats() {}
 
@@ -32,13 +34,44 @@ public final class Formats {
         };
     }
 
+    /** Gives the text that PostgreSQL has for an element of an array, or an argument of concat. */
+    static String formatElement(Object value) {
+        return value instanceof Boolean isTrue ? (isTrue ? "t" : "f") : formatValue(value);
+    }
+
+    /** Returns PostgreSQL's notation, such as <code>{1,NULL,"a b"}</code>. */
+    public static String formatArray(List<?> list) {
+        StringJoiner array = new StringJoiner(",", "{", "}");
+        for (Object item : list) {
+            array.add(
+                    switch (item) {
+                        case null -> "NULL";
+                        case List<?> inner -> formatArray(inner);
+                        default -> quoteElement(formatElement(item));
+                    });
+        }
+        return array.toString();
+    }
+
+    private static String quoteElement(String text) {
+        boolean needsQuotes =
+                text.isEmpty()
+                        || text.equalsIgnoreCase("null")
+                        || text.chars().anyMatch(code -> "{},\"\\ \t\n\r\f\013".indexOf(code) >= 0);
+        return needsQuotes ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"' : text;
+    }
+
     private static String formatFloatingPoint(Number number) {
         if (!Double.isFinite(number.doubleValue())) {
             return number.toString();
         }
         BigDecimal value = new BigDecimal(number.toString()).stripTrailingZeros();
         int exponent = value.precision() - value.scale() - 1;
-        return exponent >= MIN_PLAIN_EXPONENT && exponent <= MAX_PLAIN_EXPONENT
+        return exponent >= MIN_PLAIN_EXPONENT
+                        && exponent
+                                <= (number instanceof Float
+                                        ? MAX_PLAIN_REAL_EXPONENT
+                                        : MAX_PLAIN_DOUBLE_EXPONENT)
                 ? value.toPlainString()
                 : "%se%+03d"
                         .formatted(value.movePointLeft(exponent).stripTrailingZeros(), exponent);
@@ -46,13 +79,17 @@ public final class Formats {
 
     /**
      * Null is an empty field, and the empty string is quoted. So is a lone null, since readers skip
-     * blank lines.
+     * blank lines, and a lone empty string is therefore an error.
      */
     public static String formatCsvRow(List<?> values, String separator) {
         StringBuilder row = new StringBuilder();
         for (int index = 0; index < values.size(); index++) {
             Object value = values.get(index);
             String text = value == null ? "" : formatValue(value);
+            if (value != null && text.isEmpty() && values.size() == 1) {
+                throw new MalformedRecordException(
+                        "a CSV file of one column cannot distinguish an empty text from null; add a column, write nullif(value, ''), or use another FORMAT");
+            }
             row.append(index == 0 ? "" : separator);
             if (text.isEmpty()
                     ? value != null || values.size() == 1

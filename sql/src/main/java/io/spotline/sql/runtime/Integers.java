@@ -117,15 +117,16 @@ public final class Integers {
     }
 
     /** Returns the number, from 1, of the nearly equal tile that has the row. */
-    public static long computeTile(long rowNumber, long rowCount, long tileCount) {
+    public static int computeTile(long rowNumber, long rowCount, long tileCount) {
         if (tileCount <= 0) {
             throw new MalformedRecordException("the argument of ntile must be positive");
         }
         long size = rowCount / tileCount;
         long largeTileRowCount = rowCount % tileCount * (size + 1);
-        return rowNumber <= largeTileRowCount
-                ? (rowNumber - 1) / (size + 1) + 1
-                : (rowNumber - 1 - largeTileRowCount) / size + rowCount % tileCount + 1;
+        return toInteger(
+                rowNumber <= largeTileRowCount
+                        ? (rowNumber - 1) / (size + 1) + 1
+                        : (rowNumber - 1 - largeTileRowCount) / size + rowCount % tileCount + 1);
     }
 
     static void checkDivisor(boolean isNonzero) {

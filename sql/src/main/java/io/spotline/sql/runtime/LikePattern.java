@@ -2,6 +2,7 @@ package io.spotline.sql.runtime;
 
 import io.spotline.api.MalformedRecordException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** A pattern of LIKE. Matching never backtracks over a {@code %}. */
@@ -41,6 +42,10 @@ public final class LikePattern {
         }
         segments.add(segment.toString());
         return new LikePattern(segments);
+    }
+
+    public static LikePattern toLowerCase(LikePattern pattern) {
+        return new LikePattern(Arrays.stream(pattern.segments).map(Strings::toLowerCase).toList());
     }
 
     public static boolean matchesPattern(String text, LikePattern pattern) {

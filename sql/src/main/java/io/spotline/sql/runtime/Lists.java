@@ -22,6 +22,19 @@ public final class Lists {
         return list.size();
     }
 
+    /** Returns the elements of the innermost lists. */
+    public static List<?> flattenList(List<?> list) {
+        List<Object> elements = new ArrayList<>(list.size());
+        for (Object item : list) {
+            if (item instanceof List<?> inner) {
+                elements.addAll(flattenList(inner));
+            } else {
+                elements.add(item);
+            }
+        }
+        return elements;
+    }
+
     /** Counts from 1, and returns null outside the list. */
     public static @Nullable Object getElement(List<?> list, long position) {
         return position >= 1 && position <= list.size() ? list.get((int) position - 1) : null;

@@ -53,6 +53,11 @@ public final class Regexes {
         int end = 0;
         boolean replacesNext = true;
         while (replacesNext && matcher.find()) {
+            if (matcher.start() < text.length()
+                    && Character.isLowSurrogate(text.charAt(matcher.start()))) {
+                // After an empty match, the matcher advances by one char.
+                continue;
+            }
             appendReplacement(result.append(text, end, matcher.start()), matcher, replacement);
             end = matcher.end();
             replacesNext = flags.contains("g");

@@ -3,6 +3,7 @@ package io.spotline.sql.runtime;
 import io.spotline.api.CsvOptions;
 import io.spotline.api.Dataset;
 import io.spotline.api.KeyedDataset;
+import io.spotline.api.MalformedRecordException;
 import io.spotline.api.OutputOptions;
 import io.spotline.api.ParquetOptions;
 import io.spotline.api.Pipeline;
@@ -46,17 +47,36 @@ public final class Steps {
     }
 
     /** Without a {@code nullMarker}, a row of only separators is skipped. */
-    public static Dataset<Record> readCsv(
-            Pipeline pipeline,
-            String glob,
-            Class<Record> type,
-            String separator,
-            boolean hasHeader,
-            @Nullable String nullMarker) {
+    public static CsvOptions createCsvOptions(
+            String separator, boolean hasHeader, @Nullable String nullMarker) {
         CsvOptions options = CsvOptions.DEFAULT.withSeparator(separator);
         options = hasHeader ? options : options.withoutHeader();
-        return pipeline.readCsv(
-                glob, type, nullMarker == null ? options : options.withNullMarker(nullMarker));
+        return nullMarker == null ? options : options.withNullMarker(nullMarker);
+    }
+
+    /** Applies {@code convert} to each record of {@code textType}. Its errors name the file. */
+    public static Dataset<Object> readCsv(
+            Pipeline pipeline,
+            String glob,
+            CsvOptions options,
+            Class<Record> textType,
+            Class<Object> resultType,
+            Function<Object, Object> convert) {
+        return pipeline.readWithUri(
+                glob,
+                pipeline.createCsvFormat(textType, options),
+                resultType,
+                uri ->
+                        (texts, output) -> {
+                            Object row;
+                            try {
+                                row = convert.apply(texts);
+                            } catch (MalformedRecordException exception) {
+                                throw new MalformedRecordException(
+                                        uri + ": " + exception.getMessage());
+                            }
+                            output.emit(row);
+                        });
     }
 
     public static OutputOptions createOutputOptions(

@@ -38,12 +38,12 @@ public final class Strings {
         return left.concat(right);
     }
 
-    /** Skips null elements. */
+    /** Skips null elements, and flattens nested lists. */
     public static String joinTexts(List<?> texts, String separator) {
         StringJoiner result = new StringJoiner(separator);
-        for (Object text : texts) {
+        for (Object text : Lists.flattenList(texts)) {
             if (text != null) {
-                result.add(Formats.formatValue(text));
+                result.add(Formats.formatElement(text));
             }
         }
         return result.toString();
@@ -185,6 +185,10 @@ public final class Strings {
             parts.add(text.substring(start));
         }
         return parts;
+    }
+
+    public static List<String> splitCharacters(String text) {
+        return text.codePoints().mapToObj(Character::toString).toList();
     }
 
     /** A negative {@code position} counts from the end. */

@@ -46,6 +46,26 @@ public final class Values {
         return Integer.compare(left.size(), right.size());
     }
 
+    /** Applies {@link Doubles#normalizeZero} to each number inside a list or a struct. */
+    public static Object normalizeZero(Object value) throws ReflectiveOperationException {
+        return switch (value) {
+            case Double number -> Doubles.normalizeZero(number);
+            case Float number -> Doubles.normalizeZero(number);
+            case List<?> list -> {
+                List<@Nullable Object> items = new ArrayList<>(list.size());
+                for (Object item : list) {
+                    items.add(item == null ? null : normalizeZero(item));
+                }
+                yield items;
+            }
+            case Record struct ->
+                    struct.getClass()
+                            .getConstructors()[0]
+                            .newInstance(((List<?>) normalizeZero(listFields(struct))).toArray());
+            default -> value;
+        };
+    }
+
     public static String describeRow(Record row) {
         return Arrays.deepToString(listFields(row).toArray());
     }

@@ -11,8 +11,8 @@ import de.siegmar.fastcsv.reader.FieldModifier;
 import io.spotline.api.BinarySignatures;
 import io.spotline.api.FileSplit;
 import io.spotline.api.MalformedRecordException;
-import io.spotline.sql.function.Casts;
 import io.spotline.sql.function.ScalarFunctions;
+import io.spotline.sql.function.TextTypes;
 import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
@@ -26,12 +26,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -46,13 +46,19 @@ final class CsvTables {
 
     // Where semicolons separate fields, 1.200 can mean 1200.
     private static final Pattern GROUPED_DIGITS = Pattern.compile("-?[1-9]\\d{0,2}\\.\\d{3}");
+    // 2310009E13 is the name of a gene.
+    private static final Pattern NAME_WITH_EXPONENT = Pattern.compile("[1-9]\\d+[eE]\\d+");
 
-    private record Sample(String text, boolean isComplete) {}
+    record Sample(String text, boolean isComplete) {
+        boolean hasRows() {
+            return !isComplete || text.strip().lines().skip(1).findAny().isPresent();
+        }
+    }
 
     private final Table.Format.Csv format;
-    private final Map<String, Scalar> typesByName = new LinkedHashMap<>();
-    // The columns with a blank or a quoted value. A blank one is null for every type but text.
-    private final Set<String> blankValueNames = new HashSet<>();
+    private final Map<String, SqlType> typesByName = new LinkedHashMap<>();
+    // The values that are numbers only if their column has other numbers, by column.
+    private final Map<String, List<String>> ambiguousValuesByName = new HashMap<>();
     private long sampledRowCount;
     private List<String> firstRow = List.of();
     private boolean hasEmptyRow;
@@ -62,8 +68,7 @@ final class CsvTables {
     }
 
     static Supplier<Plan.Project> inspectFiles(InputFiles files, TableArguments arguments) {
-        List<Sample> samples =
-                files.selectNonEmpty(SAMPLED_FILE_COUNT).inspectFiles(CsvTables::readSample);
+        List<Sample> samples = readSamples(files);
         String firstLine =
                 samples.stream()
                         .flatMap(sample -> sample.text.lines())
@@ -89,6 +94,7 @@ final class CsvTables {
                         new Table.Format.Csv(
                                 separator, hasHeader, nullMarker.orElse(""), skipsEmptyRows));
         samples.forEach(tables::addSample);
+        tables.addAmbiguousValues();
         if (!arguments.options().containsKey("header") && !tables.hasEvidentHeader()) {
             throw new QueryException(
                     "the first line could be data: %.100s; add header => true if it has the column names, and otherwise header => false"
@@ -100,9 +106,12 @@ final class CsvTables {
             throw new QueryException(
                     "a line has only separators; add skip_empty_rows => true if it is padding, or skip_empty_rows => false if it is a row of nulls");
         }
+        if (hasHeader) {
+            tables.compareHeaders(
+                    files.selectNonEmpty(Integer.MAX_VALUE).skipFiles(samples.size()));
+        }
         boolean isAllText = arguments.getFlag("all_varchar", false);
-        tables.typesByName.replaceAll(
-                (_, type) -> isAllText || type == Scalar.UNKNOWN ? Scalar.VARCHAR : type);
+        tables.typesByName.replaceAll((_, type) -> isAllText ? Scalar.VARCHAR : type);
         double rowCount =
                 files.estimateRowCount(
                         samples.stream().mapToDouble(sample -> sample.text.length()).sum()
@@ -113,9 +122,9 @@ final class CsvTables {
     /** Returns whether there are named columns other than text, and none could hold its name. */
     private boolean hasEvidentHeader() {
         boolean hasTypedColumn = false;
-        for (Map.Entry<String, Scalar> column : typesByName.entrySet()) {
+        for (Map.Entry<String, SqlType> column : typesByName.entrySet()) {
             String name = column.getKey().strip();
-            Scalar type = column.getValue();
+            SqlType type = column.getValue();
             if (name.isEmpty()
                     || name.equals(format.nullMarker())
                     || type == Scalar.VARCHAR
@@ -142,6 +151,26 @@ final class CsvTables {
         return markedField.charAt(0) == '"';
     }
 
+    /** Returns the start of each of the first files. Those with only a header do not count. */
+    static List<Sample> readSamples(InputFiles files) {
+        List<Sample> samples = new ArrayList<>();
+        InputFiles remaining = files.selectNonEmpty(Integer.MAX_VALUE);
+        for (int missingCount = SAMPLED_FILE_COUNT;
+                missingCount > 0 && !remaining.objects().isEmpty(); ) {
+            int batchCount =
+                    samples.isEmpty() ? SAMPLED_FILE_COUNT : InputFiles.MAX_CONCURRENT_READ_COUNT;
+            for (Sample sample :
+                    remaining.selectNonEmpty(batchCount).inspectFiles(CsvTables::readSample)) {
+                if (missingCount > 0) {
+                    samples.add(sample);
+                    missingCount -= sample.hasRows() ? 1 : 0;
+                }
+            }
+            remaining = remaining.skipFiles(batchCount);
+        }
+        return samples;
+    }
+
     private static Sample readSample(FileSplit file) throws IOException {
         try (InputStream input = file.openContent()) {
             byte[] bytes = input.readNBytes(SAMPLE_BYTES);
@@ -163,6 +192,45 @@ final class CsvTables {
                         .orElseThrow();
     }
 
+    private CsvReader.CsvReaderBuilder configureReader() {
+        return CsvReader.builder()
+                .fieldSeparator(format.separator())
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .allowUnclosedQuote(true);
+    }
+
+    /** The reader would ignore a column that the sampled files lack. */
+    private void compareHeaders(InputFiles files) {
+        files.inspectFiles(
+                file -> {
+                    try (InputStream input = file.openContent();
+                            CsvReader<CsvRecord> reader =
+                                    configureReader().detectBomHeader(true).ofCsvRecord(input)) {
+                        List<String> names =
+                                reader.stream()
+                                        .map(CsvRecord::getFields)
+                                        .filter(
+                                                fields ->
+                                                        !fields.stream().allMatch(String::isBlank))
+                                        .findFirst()
+                                        .orElse(List.copyOf(typesByName.keySet()));
+                        checkNames(names, " of " + file.getFileUri());
+                        return names.size();
+                    } catch (CsvParseException exception) {
+                        throw new MalformedRecordException("cannot parse the header: " + exception);
+                    }
+                });
+    }
+
+    private void checkNames(List<String> names, String origin) {
+        if (!typesByName.isEmpty() && !typesByName.keySet().equals(new HashSet<>(names))) {
+            throw new QueryException(
+                    "the files have different columns: %.200s and %.200s%s"
+                            .formatted(typesByName.keySet(), names, origin));
+        }
+    }
+
     private void addSample(Sample sample) {
         List<List<String>> rows = new ArrayList<>();
         // Marks each field with whether it is quoted.
@@ -174,11 +242,7 @@ final class CsvTables {
                     }
                 };
         try (CsvReader<CsvRecord> reader =
-                CsvReader.builder()
-                        .fieldSeparator(format.separator())
-                        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-                        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                        .allowUnclosedQuote(true)
+                configureReader()
                         .build(
                                 CsvRecordHandler.of(builder -> builder.fieldModifier(markQuotes)),
                                 sample.text)) {
@@ -210,11 +274,8 @@ final class CsvTables {
             throw new QueryException(
                     "the header repeats a name: %.300s; if it is data, add header => false"
                             .formatted(names));
-        } else if (!typesByName.isEmpty() && !typesByName.keySet().equals(new HashSet<>(names))) {
-            throw new QueryException(
-                    "the files have different columns: %.200s and %.200s"
-                            .formatted(typesByName.keySet(), names));
         }
+        checkNames(names, "");
         names.forEach(name -> typesByName.putIfAbsent(name, Scalar.UNKNOWN));
         sampledRowCount += rows.size();
         for (List<String> row : rows) {
@@ -225,20 +286,39 @@ final class CsvTables {
     }
 
     private void addValue(String name, String markedField) {
-        String text = markedField.substring(1);
-        if (isQuoted(markedField) || firstRow.size() == 1) {
-            blankValueNames.add(name);
-        }
-        if (markedField.equals(" " + format.nullMarker())) {
+        String text = markedField.substring(1).strip();
+        if (text.isEmpty() || markedField.equals(" " + format.nullMarker())) {
             return;
-        } else if (text.isBlank()) {
-            blankValueNames.add(name);
-        } else if (format.separator().equals(";") && GROUPED_DIGITS.matcher(text).matches()) {
-            typesByName.put(name, Scalar.VARCHAR);
+        } else if (hasGroupedDigits(text) || NAME_WITH_EXPONENT.matcher(text).matches()) {
+            ambiguousValuesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(text);
         } else {
-            typesByName.computeIfPresent(
-                    name, (_, type) -> TextTypes.widenType(type, text.strip()));
+            typesByName.computeIfPresent(name, (_, type) -> TextTypes.widenType(type, text));
         }
+    }
+
+    private boolean hasGroupedDigits(String text) {
+        return format.separator().equals(";") && GROUPED_DIGITS.matcher(text).matches();
+    }
+
+    /** Only another fraction shows that a point is decimal. */
+    private void addAmbiguousValues() {
+        ambiguousValuesByName.forEach(
+                (name, texts) ->
+                        typesByName.computeIfPresent(
+                                name,
+                                (_, type) ->
+                                        type == Scalar.DOUBLE
+                                                        || (type.isNumeric()
+                                                                && texts.stream()
+                                                                        .noneMatch(
+                                                                                this
+                                                                                        ::hasGroupedDigits))
+                                                ? texts.stream()
+                                                        .reduce(
+                                                                type,
+                                                                TextTypes::widenType,
+                                                                (first, _) -> first)
+                                                : Scalar.VARCHAR));
     }
 
     private static Expression replaceEmptyText(Expression text) {
@@ -250,23 +330,13 @@ final class CsvTables {
         List<Column> columns = new ArrayList<>();
         List<Assignment> outputs = new ArrayList<>();
         typesByName.forEach(
-                (name, type) -> {
-                    boolean isCast =
-                            type != Scalar.VARCHAR
-                                    && (type == Scalar.TIMESTAMP || blankValueNames.contains(name));
-                    SqlType storedType = isCast ? Scalar.VARCHAR : type.toExternal();
-                    Column column = new Column(name, storedType);
+                (name, storedType) -> {
+                    SqlType type = storedType == Scalar.UNKNOWN ? Scalar.VARCHAR : storedType;
+                    Column column = new Column(name, type);
                     stored.add(new Table.StoredColumn(name, storedType, true));
                     columns.add(column);
-                    Expression value = Casts.fromExternal(column);
-                    if (isCast) {
-                        value =
-                                Casts.castValue(
-                                        replaceEmptyText(
-                                                ScalarFunctions.createCall(
-                                                        "btrim", List.of(column))),
-                                        type);
-                    } else if (type == Scalar.VARCHAR && hasQuotedNulls()) {
+                    Expression value = column;
+                    if (type == Scalar.VARCHAR && hasQuotedNulls()) {
                         value = replaceEmptyText(column);
                     }
                     outputs.add(

@@ -13,11 +13,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
 
 /** The files that a glob matches now. There is at least one. */
 record InputFiles(ObjectStore store, String glob, List<ObjectInfo> objects) {
-    private static final int MAX_CONCURRENT_READ_COUNT = 32;
+    static final int MAX_CONCURRENT_READ_COUNT = 32;
     private static final int ESTIMATED_COMPRESSION_RATIO = 4;
 
     @FunctionalInterface
@@ -25,21 +26,29 @@ record InputFiles(ObjectStore store, String glob, List<ObjectInfo> objects) {
         T apply(ObjectInfo object) throws IOException;
     }
 
-    static InputFiles listFiles(ObjectStore store, String glob, Path workingDirectory) {
+    /** Lists {@code glob} unless it is in {@code listingsByGlob}, whose globs are absolute. */
+    static InputFiles listFiles(
+            ObjectStore store,
+            String glob,
+            Path workingDirectory,
+            Map<String, List<ObjectInfo>> listingsByGlob) {
         try {
             String absoluteGlob = StorageUris.resolveGlob(glob, workingDirectory);
-            List<ObjectInfo> objects =
-                    IndexFiles.removeIndexFiles(
-                            Globs.expandGlob(
-                                    store,
-                                    absoluteGlob,
-                                    new LocalInputs(store, /* addsDigests= */ false),
-                                    new PlainDirectories(),
-                                    _ -> {}));
+            List<ObjectInfo> objects = listingsByGlob.get(absoluteGlob);
+            if (objects == null) {
+                objects =
+                        Globs.expandGlob(
+                                store,
+                                absoluteGlob,
+                                new LocalInputs(store, /* addsDigests= */ false),
+                                new PlainDirectories(),
+                                _ -> {});
+                listingsByGlob.put(absoluteGlob, objects);
+            }
             if (objects.isEmpty()) {
                 throw new QueryException("no file matches " + glob);
             }
-            return new InputFiles(store, absoluteGlob, objects);
+            return new InputFiles(store, absoluteGlob, IndexFiles.removeIndexFiles(objects));
         } catch (IllegalArgumentException exception) {
             throw new QueryException(String.valueOf(exception.getMessage()));
         } catch (IOException exception) {
@@ -53,6 +62,11 @@ record InputFiles(ObjectStore store, String glob, List<ObjectInfo> objects) {
                 store,
                 glob,
                 objects.stream().filter(object -> object.length() > 0).limit(maxCount).toList());
+    }
+
+    InputFiles skipFiles(int count) {
+        return new InputFiles(
+                store, glob, objects.subList(Math.min(count, objects.size()), objects.size()));
     }
 
     <T> List<T> inspectFiles(SourceReader.Inspector<T> inspector) {

@@ -4,6 +4,7 @@ import io.spotline.format.parquet.read.ParquetColumn;
 import io.spotline.format.parquet.read.ParquetFile;
 import io.spotline.format.parquet.read.PartitionValues;
 import io.spotline.sql.function.Casts;
+import io.spotline.sql.function.TextTypes;
 import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Plan;
@@ -134,7 +135,7 @@ final class ParquetTables {
             return new Unreadable(
                     "it is %s in one file and %s in another".formatted(first, second));
         }
-        return Casts.unifyTypes(List.of(new Column("first", first), new Column("second", second)))
+        return Casts.unifyOperands(new Column("first", first), new Column("second", second))
                 .getFirst()
                 .type();
     }
@@ -216,14 +217,14 @@ final class ParquetTables {
     }
 
     private static void addPartitionColumns(InputFiles files, List<Table.StoredColumn> stored) {
-        Map<String, Scalar> typesByName = new LinkedHashMap<>();
+        Map<String, SqlType> typesByName = new LinkedHashMap<>();
         files.objects()
                 .forEach(
                         object ->
                                 PartitionValues.parseUri(object.logicalUri())
                                         .forEach(
                                                 (name, value) -> {
-                                                    Scalar type =
+                                                    SqlType type =
                                                             typesByName.getOrDefault(
                                                                     name, Scalar.UNKNOWN);
                                                     typesByName.put(

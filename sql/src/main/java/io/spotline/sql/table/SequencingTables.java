@@ -9,6 +9,7 @@ import io.spotline.api.HeaderFormat;
 import io.spotline.genomics.BamFormat;
 import io.spotline.genomics.CramFormat;
 import io.spotline.sql.function.ScalarFunctions;
+import io.spotline.sql.function.TextTypes;
 import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Call;
 import io.spotline.sql.plan.Column;
@@ -19,6 +20,7 @@ import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.Table;
 import io.spotline.sql.runtime.SequencingFields;
 import io.spotline.sql.runtime.SequencingFiles;
+import io.spotline.sql.runtime.TextValues;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,10 @@ import java.util.stream.Collectors;
 /** The columns of one sequencing table, each a function of the file's record. */
 final class SequencingTables {
     private static final Pattern SAM_CONTIG = Pattern.compile("^@SQ.*?\tSN:([^\t]+)");
+    // The fifth field of a record, whose separators are tabs or spaces.
+    private static final Pattern BED_SCORE =
+            Pattern.compile(
+                    "(?m)^(?!#)(?:(?:[^\\t\\r\\n]*+\\t){4}|\\S++ ++\\d++ ++\\d++ ++\\S++ ++) *+(\\S++)");
     // Typical sizes of a stored record.
     private static final int BINARY_READ_BYTES = 60;
     private static final int TEXT_READ_BYTES = 350;
@@ -110,19 +116,44 @@ final class SequencingTables {
                         .finishTable();
     }
 
+    /** Some tools write text in the column of the score. */
     static Supplier<Plan.Project> inspectRegions(InputFiles files) {
-        return () ->
-                new SequencingTables(
-                                files,
-                                SequencingFiles.Region.class,
-                                createUnindexed("readBed"),
-                                REGION_BYTES)
-                        .addInterval()
-                        .addField("name", VARCHAR, "getName")
-                        .addField("score", VARCHAR, "getScore")
-                        .addField("strand", VARCHAR, "getStrand")
-                        .addField("other_columns", VARCHAR, "getOtherColumns")
-                        .finishTable();
+        boolean hasNumericScores =
+                CsvTables.readSamples(files).stream()
+                        .flatMap(
+                                sample ->
+                                        BED_SCORE
+                                                .matcher(sample.text())
+                                                .results()
+                                                .filter(
+                                                        match ->
+                                                                sample.isComplete()
+                                                                        || match.end()
+                                                                                < sample.text()
+                                                                                        .length()))
+                        .map(match -> match.group(1))
+                        .allMatch(text -> text.equals(".") || TextValues.parseDouble(text) != null);
+        return () -> {
+            SequencingTables table =
+                    new SequencingTables(
+                            files,
+                            SequencingFiles.Region.class,
+                            createUnindexed("readBed"),
+                            REGION_BYTES);
+            Expression score = table.getField(VARCHAR, "getScore");
+            return table.addInterval()
+                    .addField("name", VARCHAR, "getName")
+                    .addColumn(
+                            "score",
+                            TextTypes.convertText(
+                                    score,
+                                    hasNumericScores ? DOUBLE : VARCHAR,
+                                    "score",
+                                    "read the file with read_csv"))
+                    .addField("strand", VARCHAR, "getStrand")
+                    .addField("other_columns", VARCHAR, "getOtherColumns")
+                    .finishTable();
+        };
     }
 
     static Supplier<Plan.Project> inspectFeatures(InputFiles files, String methodName) {

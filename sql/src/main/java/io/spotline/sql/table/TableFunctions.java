@@ -1,19 +1,25 @@
 package io.spotline.sql.table;
 
+import io.spotline.format.source.PlannedListings;
+import io.spotline.protocol.message.PlannedListing;
 import io.spotline.sql.function.Arithmetic;
+import io.spotline.sql.function.Casts;
 import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Plan;
 import io.spotline.sql.plan.QueryException;
+import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.SqlType.Scalar;
 import io.spotline.sql.runtime.Integers;
+import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** The table functions of one script, which inspects each table's files once. */
@@ -23,6 +29,8 @@ public final class TableFunctions {
     // Each result has new columns.
     private final Map<TableArguments, Supplier<Plan.Project>> plannersByCall = new HashMap<>();
 
+    private final Map<String, List<ObjectInfo>> listingsByGlob = new TreeMap<>();
+
     public TableFunctions(ObjectStore store, Path workingDirectory) {
         this.store = store;
         this.workingDirectory = workingDirectory;
@@ -31,6 +39,13 @@ public final class TableFunctions {
     /** Returns the table, whose assignments are the columns that a query sees. */
     public Plan.Project planCall(TableArguments arguments) {
         return plannersByCall.computeIfAbsent(arguments, this::inspectTable).get();
+    }
+
+    /** Returns the files that the tables so far were derived from. */
+    public List<PlannedListing> getListings() {
+        return listingsByGlob.entrySet().stream()
+                .map(entry -> PlannedListings.describeListing(entry.getKey(), entry.getValue()))
+                .toList();
     }
 
     private Supplier<Plan.Project> inspectTable(TableArguments arguments) {
@@ -82,7 +97,7 @@ public final class TableFunctions {
     }
 
     private InputFiles listFiles(String glob) {
-        return InputFiles.listFiles(store, glob, workingDirectory);
+        return InputFiles.listFiles(store, glob, workingDirectory, listingsByGlob);
     }
 
     private static Plan.Project planSeries(TableArguments arguments) {
@@ -91,6 +106,7 @@ public final class TableFunctions {
                 (Long) arguments.evaluateArgument(arguments.positional().getFirst(), Scalar.BIGINT);
         long last =
                 (Long) arguments.evaluateArgument(arguments.positional().getLast(), Scalar.BIGINT);
+        SqlType type = Casts.findIntegerType(arguments.positional());
         Plan.Range range =
                 new Plan.Range(
                         new Column("index", Scalar.BIGINT),
@@ -99,8 +115,10 @@ public final class TableFunctions {
                 range,
                 List.of(
                         new Assignment(
-                                new Column("generate_series", Scalar.BIGINT),
-                                Arithmetic.ADD.createCall(
-                                        range.column(), Literal.createLong(first)))));
+                                new Column("generate_series", type),
+                                Casts.castValue(
+                                        Arithmetic.ADD.createCall(
+                                                range.column(), Literal.createLong(first)),
+                                        type))));
     }
 }

@@ -1,0 +1,214 @@
+package io.spotline.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A conversion of text is exact or fails, and so is the match of a name. */
+class TextTablesTest {
+    private static final int SAMPLED_FILE_COUNT = 8;
+
+    @TempDir private Path directory;
+    private QueryChecker checker;
+
+    @BeforeEach
+    void createChecker() throws Exception {
+        checker = new QueryChecker(directory);
+    }
+
+    @AfterEach
+    void closeChecker() throws Exception {
+        checker.close();
+    }
+
+    private void writeCsvFiles(String sampledContent, String lastContent) throws Exception {
+        for (int index = 0; index <= SAMPLED_FILE_COUNT; index++) {
+            Files.writeString(
+                    directory.resolve(index + ".csv"),
+                    index < SAMPLED_FILE_COUNT ? sampledContent : lastContent);
+        }
+    }
+
+    private List<String> queryCsv(String items, String clauses) throws Exception {
+        return checker.queryLines(
+                "SELECT %s FROM read_csv('ROOT/*.csv', header => true) %s"
+                        .formatted(items, clauses));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    "2024-01-01"        | 2024-01-02 23:30:00
+                    2024-01-01 10:00:00 | 2024-01-01 10:00:00.123456789
+                    12345               | 00501
+                    12345               | ١٢
+                    1.5                 | 007
+                    1.5                 | 0x1p3
+                    1.5                 | 9007199254740993
+                    1.5                 | 1e-400
+                    "TRUE"              | N
+                    "TRUE"              | 1
+                    """)
+    void failsForALateCsvValueOfAnotherType(String usualValue, String lateValue) throws Exception {
+        writeCsvFiles("id,field\n1," + usualValue, "id,field\n2," + lateValue);
+        assertThatThrownBy(() -> queryCsv("field", ""))
+                .hasMessageContainingAll(lateValue, "\"field\"", "8.csv");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "NaN",
+                "nan",
+                "Infinity",
+                "inf",
+                "1e5",
+                "25e3",
+                "1E+2",
+                "11.",
+                "+11.5",
+                "+11",
+                "1000000000000000001",
+                "18446744073709551615"
+            })
+    void ordersEachSpellingOfACsvNumberAsANumber(String text) throws Exception {
+        Files.writeString(directory.resolve("a.csv"), "id,x\n1,%s\n2,10\n3,9\n".formatted(text));
+        assertThat(queryCsv("id", "ORDER BY x")).containsExactly("[3]", "[2]", "[1]");
+    }
+
+    @Test
+    void readsThreeDecimalsAsAFractionIfAnotherValueHasOne() throws Exception {
+        Files.writeString(directory.resolve("a.csv"), "x;y\n1.200;1.200\n10.25;900\n");
+        assertThat(queryCsv("*", "")).containsExactly("[1.2,\"1.200\"]", "[10.25,\"900\"]");
+    }
+
+    @Test
+    void readsALateBlankCsvValueAsNull() throws Exception {
+        writeCsvFiles("id,x\n1,5", "\uFEFF\nx,id\n\"\",2\n\t,3");
+        assertThat(queryCsv("count(*), sum(x)", "")).containsExactly("[10,40]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,CD4-\n2,1000", "id,CD4+,CD8+\n2,1,1"})
+    void comparesTheHeadersOfAllCsvFiles(String lastContent) throws Exception {
+        writeCsvFiles("id,CD4+\n1,1", lastContent);
+        assertThatThrownBy(() -> queryCsv("*", ""))
+                .hasMessageContainingAll("different columns", "8.csv");
+    }
+
+    private void writeVcf(String sample, String headerLine, String info) throws Exception {
+        Files.writeString(
+                directory.resolve(sample + ".vcf"),
+                """
+                ##fileformat=VCFv4.2
+                %s
+                #CHROM POS ID REF ALT QUAL FILTER INFO FORMAT %s
+                chr1 5 . A C . . %s GT 0/1
+                """
+                        .formatted(headerLine, sample, info)
+                        .replace(' ', '\t'));
+    }
+
+    @Test
+    void refusesVcfFilesOfDifferentSamplesAndReferences() throws Exception {
+        writeVcf("a", "##contig=<ID=chr2,length=7>", ".");
+        writeVcf("b", "##contig=<ID=chr1,length=249250621>", ".");
+        writeVcf("c", "##contig=<length=0249250621,ID=chr1>", ".");
+        String query = "SELECT count(*) FROM read_vcf('ROOT/*.vcf')";
+        assertThat(checker.queryLines(query)).containsExactly("[3]");
+        writeVcf("d", "##contig=<ID=chr1,length=248956422>", ".");
+        assertThatThrownBy(() -> checker.queryLines(query))
+                .hasMessageContainingAll("contig chr1 has length 248956422", "b.vcf", "d.vcf");
+    }
+
+    private List<String> queryVcfField(String first, String firstInfo, String second, String info)
+            throws Exception {
+        writeVcf("a", "##INFO=<ID=X,Number=%s>".formatted(first), firstInfo);
+        writeVcf("b", "##INFO=<ID=X,Number=%s>".formatted(second), info);
+        return checker.queryLines("SELECT info.X FROM read_vcf('ROOT/*.vcf')");
+    }
+
+    @Test
+    void mergesTheDefinitionsOfAVcfField() throws Exception {
+        assertThat(queryVcfField("1,Type=Integer", "X=9", "1,Type=Float", "X=-nan"))
+                .containsExactly("[9]", "[\"NaN\"]");
+        assertThat(queryVcfField("0,Type=Flag", "X", "1,Type=Flag", "X"))
+                .containsExactly("[true]", "[true]");
+        assertThat(queryVcfField("1,Type=Integer", "X=9", "A,Type=Float", "X=1.5,2"))
+                .containsExactly("[[9]]", "[[1.5,2]]");
+        assertThatThrownBy(() -> queryVcfField("1,Type=Integer", "X=9", "1,Type=String", "X=60"))
+                .hasMessageContaining("X is Integer in one header and String in another");
+    }
+
+    @Test
+    void givesNullGenotypesToRowsWithoutAMatch() throws Exception {
+        writeVcf("a", "##source=test", ".");
+        assertThat(
+                        checker.queryLines(
+                                "SELECT genotype.GT, genotype FROM generate_series(1, 1) g LEFT JOIN read_vcf('ROOT/a.vcf', genotypes => true) ON start_position = g"))
+                .containsExactly("[null,null]");
+    }
+
+    @Test
+    void readsTheScoresOfBedAsNumbersUnlessTheyAreText() throws Exception {
+        Files.writeString(
+                directory.resolve("a.bed"),
+                "track name=a\nchr1\t1\t2\ta\t900\nchr1\t1\t2\tb\t1000\nchr1\t1\t2\tc\t.\n");
+        Files.writeString(directory.resolve("b.bed"), "chr1\t1\t2\ta\texon\n");
+        assertThat(
+                        checker.queryLines(
+                                "SELECT max(a.score), max(b.score) FROM read_bed('ROOT/a.bed') a, read_bed('ROOT/b.bed') b"))
+                .containsExactly("[1000,\"exon\"]");
+    }
+
+    @Test
+    void failsToWriteAnEmptyTextThatWouldBeReadAsNull() {
+        assertThatThrownBy(
+                        () ->
+                                checker.runScript(
+                                        checker.compileScript(
+                                                "COPY (VALUES ('a'), (''), (NULL)) TO 'a.csv'",
+                                                Map.of()),
+                                        QueryChecker.DEFAULT_OPTIONS,
+                                        directory.resolve("out")))
+                .hasMessageContaining("cannot distinguish an empty text from null");
+    }
+
+    /** The identities decide which stages a later job may reuse. */
+    @Test
+    void changesTheStageIdentitiesWithTheCsvOptions() throws Exception {
+        Files.writeString(directory.resolve("a.csv"), "id,x\n1,a\n");
+        String query = "SELECT x FROM read_csv('ROOT/a.csv', nullstr => '%s')";
+        assertThat(checker.listIdentities(query.formatted("b")))
+                .isEqualTo(checker.listIdentities(query.formatted("b")))
+                .isNotEqualTo(checker.listIdentities(query.formatted("c")));
+    }
+
+    @Test
+    void samplesTheCsvFilesThatHaveRows() throws Exception {
+        writeCsvFiles("id,x\n", "id,x\n1,9\n2,10\n");
+        assertThat(checker.queryLines("SELECT max(x) FROM read_csv('ROOT/*.csv')"))
+                .containsExactly("[10]");
+    }
+
+    @Test
+    void failsForALateNumberInACsvColumnWithoutSampledValues() throws Exception {
+        writeCsvFiles("id,x,note\n1,,\n", "id,x,note\n2,9,a\n3,10,\n");
+        assertThat(queryCsv("max(note)", "")).containsExactly("[\"a\"]");
+        assertThatThrownBy(() -> queryCsv("max(x)", ""))
+                .hasMessageContainingAll("'9'", "all_varchar");
+    }
+}

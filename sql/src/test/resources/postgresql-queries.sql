@@ -1,0 +1,57 @@
+-- Shared subplans and views
+SELECT (SELECT count(*) FROM (VALUES (1), (2), (3)) a(x)), (SELECT count(*) FROM (VALUES (4), (5)) b(x))
+SELECT sum(id) FROM t, (VALUES (1), (2), (3)) a(x) UNION ALL SELECT sum(id) FROM t, (VALUES (4), (5)) b(x)
+SELECT id FROM total
+-- Literals
+SELECT 7 / 2., -7. / 2, 1. * 3 / 8, 100.::INTEGER / 8
+SELECT round(25e-1), 0.1 + 2e-1 = 0.3, 1e2 / 8, 1e300 > 1e-300, 1.5E+3::TEXT
+SELECT E'a\.b', E'\x41\101\u00e9\U0001F600\303\251\'''\\\t\q', e'\uD83D\uDE00\xg'
+SELECT TIMESTAMP '2024-01-01 10:00:00.1234567', '2024-12-31 23:59:59.9999999'::TIMESTAMP, '2024-12-31 23:59:59.9999999'::DATE
+SELECT DATE '2024-01-01' + '1 day'::interval, CAST('2024-01-01 10:00+01' AS TIMESTAMP WITH TIME ZONE), '2024-01-01'::timestamp(6)
+-- Result types
+SELECT extract(hour FROM ts) + extract(minute FROM ts) / 60, ceil(extract(month FROM ts) / 3) FROM t
+SELECT date_part('year', ts) + (date_part('month', ts) - 1) / 12 FROM t
+SELECT ts - extract(dow FROM ts) * INTERVAL '1 day' FROM t
+SELECT sum(sign(n)) / count(*), sum(sign(i)) / count(*), sum(sign(f)) / count(*) FROM t
+SELECT sum(i & 7) / 2, bit_or(i) / 2 FROM t
+SELECT sum(n) / count(*) FROM generate_series(1, 4) n
+SELECT n FROM generate_series(2147483646, 2147483647) n
+SELECT n FROM generate_series(2147483647, 2147483648) n
+SELECT n * n FROM generate_series(50000, 50001) n
+SELECT id / nullif(i, 0.0), id / nullif(i, f), id / nullif(i, b) FROM t
+SELECT sum(tile) / 2 FROM (SELECT ntile(2) OVER (ORDER BY id) AS tile FROM t) tiles
+SELECT coalesce(r, 0), CASE WHEN r > 0 THEN r ELSE 0.1 END, r IN (0.1, 0.2), r IN (0.1), r = 0.1, r IN (0.1, n) FROM t
+SELECT r FROM t UNION SELECT 0.1
+SELECT x FROM (SELECT r AS x FROM t) a JOIN (VALUES (0.1), (3)) b(x) USING (x)
+SELECT sum(r) FROM t WHERE id = 1
+SELECT 1234567::REAL::TEXT, 123456::REAL::TEXT
+-- Functions
+SELECT concat_ws(',', 1 = 1, 1 = 2), concat(true), 'a' || true, array_to_string(ARRAY[ARRAY[1, 2], ARRAY[3, 4]], '-')
+SELECT cardinality(ARRAY[ARRAY[1, 2], ARRAY[3, 4]])
+SELECT ARRAY['a b', 'null', NULL, '', 'x"\']::TEXT, concat(ARRAY[ARRAY[true], ARRAY[false]])
+SELECT 'xa' ILIKE 'xa' ESCAPE 'X', 'a%' ILIKE 'AX%' ESCAPE 'X', 'ab' ILIKE 'AX%' ESCAPE 'X'
+SELECT string_to_array(s, NULL), substr(s, '2'), substring(s, '2', 1) FROM t
+SELECT count(DISTINCT ARRAY[x]), count(DISTINCT ARRAY[ARRAY[x::REAL]]) FROM (VALUES ('0'::FLOAT8), ('-0'::FLOAT8)) zeros(x)
+SELECT i ISNULL, i + 1 NOTNULL, i = 7 ISNULL FROM t
+SELECT '-nan'::FLOAT8, sign('NaN'::FLOAT8)
+SELECT regexp_replace('a😀b', 'x*', '-', 'g')
+-- Names
+SELECT date_trunc('month', dayofweek) FROM (SELECT ts AS dayofweek, d AS dow FROM t) v
+SELECT v.end, v.group, v.order AS from FROM (SELECT 1 AS end, 2 AS group, 3 AS order) v
+WITH rows(range) AS (VALUES (1), (2)) SELECT sum(range) OVER (ORDER BY range RANGE BETWEEN 1 PRECEDING AND CURRENT ROW), count(*) OVER (ROWS UNBOUNDED PRECEDING) > 0 FROM rows
+SELECT count(*) rows, max(d) date, min(ts) time FROM t
+SELECT id FROM t ORDER BY id OFFSET 1 ROW FETCH NEXT 2 ROWS ONLY
+-- Grouping keys
+SELECT abs(i), i < 0, i >= 0, CASE WHEN i < 0 THEN abs(i) END FROM t GROUP BY GROUPING SETS ((i), (i < 0))
+SELECT extract(year FROM d), extract(year FROM CAST(d AS TIMESTAMP)) FROM t GROUP BY ROLLUP (d, CAST(d AS TIMESTAMP))
+SELECT i + 4000000000, sum(i + 4000000000) OVER (), (SELECT i + 4000000000) FROM t GROUP BY CUBE (i, i::BIGINT)
+SELECT s || i || 'x', (i + 1) * 2, (i + 1) * 3 FROM t GROUP BY GROUPING SETS ((s, i), (s || i), (i + 1), ((i + 1) * 2))
+SELECT NOT (i > 1), count(*) FROM t GROUP BY i > 1 HAVING NOT (i > 1)
+SELECT *, count(*) FROM (SELECT i FROM t) a FULL JOIN (SELECT b AS i FROM t) b USING (i) GROUP BY 1
+-- Repeated expressions
+SELECT DISTINCT i, sum(id) OVER (PARTITION BY i) FROM t ORDER BY sum(t.id) OVER (PARTITION BY i)
+SELECT DISTINCT (SELECT max(id) FROM t u WHERE u.i = t.i) FROM t ORDER BY (SELECT max(id) FROM t u WHERE u.i = t.i)
+SELECT DISTINCT grouping(i) FROM t GROUP BY ROLLUP (i) ORDER BY grouping(i)
+SELECT CASE WHEN id IN (SELECT id FROM cohort) THEN 'case' ELSE 'control' END, sum(i) FROM t GROUP BY CASE WHEN id IN (SELECT id FROM cohort) THEN 'case' ELSE 'control' END
+SELECT id IN (SELECT id FROM cohort), count(*) FILTER (WHERE id IN (SELECT id FROM cohort)) FROM t GROUP BY id IN (SELECT id FROM cohort) HAVING id IN (SELECT id FROM cohort)
+SELECT (SELECT min(id) FROM t u WHERE u.i = t.i) + 1, grouping(p), count(*) FROM t GROUP BY GROUPING SETS (((SELECT min(id) FROM t u WHERE u.i = t.i), p), ((SELECT min(id) FROM t u WHERE u.i = t.i)))
