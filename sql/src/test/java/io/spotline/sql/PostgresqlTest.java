@@ -140,8 +140,10 @@ class PostgresqlTest {
     }
 
     private static byte[] compileWithFixedNames(String name) throws Exception {
-        String query = "%s; SELECT * FROM (%s) result(a, b, c, d, e, f)";
-        return checker.compileScript(query.formatted(VIEWS, nameColumn(name)), Map.of()).getJar();
+        String query =
+                "%s; SELECT * FROM (%s) result(a, b, c, d, e, f)"
+                        .formatted(VIEWS, nameColumn(name));
+        return checker.compileScript(query, Map.of()).getJar();
     }
 
     private static void assertResult(String query, Result expected) throws Exception {

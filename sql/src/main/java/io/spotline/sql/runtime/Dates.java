@@ -73,7 +73,7 @@ public final class Dates {
     public static long parseTimestamp(String text) {
         Instant time = parseInstant(text, /* appliesOffset= */ true);
         return fromInstant(time.with(ChronoField.NANO_OF_SECOND, 0))
-                + (long) Math.rint(time.getNano() / 1000.0);
+                + (long) Math.rint(time.get(ChronoField.NANO_OF_SECOND) / 1000.0);
     }
 
     static Instant parseInstant(String text, boolean appliesOffset) {

@@ -3,6 +3,7 @@ package io.spotline.sql.runtime;
 import io.spotline.api.MalformedRecordException;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -135,13 +136,16 @@ public final class TextValues {
         }
         try {
             Instant time = Dates.parseInstant(text, /* appliesOffset= */ true);
-            return time.getNano() % 1000 == 0 ? Dates.fromInstant(time) : null;
+            return time.truncatedTo(ChronoUnit.MICROS).equals(time)
+                    ? Dates.fromInstant(time)
+                    : null;
         } catch (MalformedRecordException _) {
             return null;
         }
     }
 
     /** Fails for {@code text}, with an {@code explanation} that follows it. */
+    @SuppressWarnings("DoNotCallSuggester")
     public static Object rejectText(String text, String explanation) {
         throw new MalformedRecordException("the value '%.80s' %s".formatted(text, explanation));
     }
