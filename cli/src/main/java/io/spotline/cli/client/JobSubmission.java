@@ -1,5 +1,6 @@
 package io.spotline.cli.client;
 
+import com.google.common.base.Throwables;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.spotline.cli.error.CommandException;
@@ -20,6 +21,7 @@ import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.StoreUnavailableException;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -109,7 +111,10 @@ public record JobSubmission(Path jar, SubmitRequest request) {
         try (LoadedJob job = JobLoader.loadJob(jar, className, context)) {
             graph = job.getStageGraph().toBuilder();
         } catch (InvalidJobException e) {
-            throw new CommandException(ExitCode.REFUSED, e);
+            boolean isOutage =
+                    Throwables.getCausalChain(e).stream()
+                            .anyMatch(StoreUnavailableException.class::isInstance);
+            throw new CommandException(isOutage ? ExitCode.UNAVAILABLE : ExitCode.REFUSED, e);
         } finally {
             System.setOut(standardOutput);
         }

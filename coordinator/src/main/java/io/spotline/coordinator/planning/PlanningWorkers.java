@@ -10,24 +10,26 @@ import io.spotline.protocol.transport.ControlConnection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** The registered workers, and the orders that each is planning. Thread-safe. */
 public final class PlanningWorkers {
     /** Counted separately for SQL and for jars, so that a hanging definition delays no query. */
     private static final int MAX_ORDERS_PER_WORKER = 2;
 
-    private static final int MAX_ATTEMPT_COUNT = 5;
-
     /** The worker's own timeout comes first, because its reply has the planner's output. */
     private static final long TIMEOUT_MARGIN_MILLIS = 10_000;
 
+    /** {@code reply} is cancelled if the worker is lost. */
     private record Attempt(boolean isSql, CompletableFuture<PlanningReply> reply) {}
 
     private record Candidate(
@@ -38,6 +40,10 @@ public final class PlanningWorkers {
 
     private final Map<ControlConnection<LeaderMessage>, Candidate> workersByConnection =
             new HashMap<>();
+
+    /** The workers that have failed an order which another worker has then planned. */
+    private final Set<Long> suspectWorkerIds = new HashSet<>();
+
     private long lastPlanningId;
 
     public synchronized void addWorker(
@@ -59,9 +65,8 @@ public final class PlanningWorkers {
     public synchronized void removeWorker(ControlConnection<LeaderMessage> connection) {
         Candidate worker = workersByConnection.remove(connection);
         if (worker != null) {
-            PlanningReply loss =
-                    createError(Kind.KIND_PLANNER_LOST, "the planning worker was lost");
-            worker.attemptsById.values().forEach(attempt -> attempt.reply.complete(loss));
+            suspectWorkerIds.remove(worker.workerId);
+            worker.attemptsById.values().forEach(attempt -> attempt.reply.cancel(false));
             notifyAll();
         }
     }
@@ -77,69 +82,101 @@ public final class PlanningWorkers {
         return workersByConnection.isEmpty();
     }
 
-    /** Waits for a worker, and tries others after its faults. An interrupt cancels the order. */
+    /**
+     * Waits for a worker, and tries others until {@link PlanningFailures} ends the order. An
+     * interrupt cancels it.
+     */
     PlanningReply planOrder(PlanningOrder order) throws InterruptedException {
-        Set<Long> failedWorkerIds = new HashSet<>();
-        for (int attemptCount = 1; ; attemptCount++) {
-            PlanningReply reply = runAttempt(order, failedWorkerIds);
-            PlanningError error = reply.getError();
-            if (error.getKind() != Kind.KIND_PLANNER_LOST
-                    && error.getKind() != Kind.KIND_STORE_UNREACHABLE) {
+        PlanningFailures failures = new PlanningFailures();
+        while (true) {
+            Attempt attempt = new Attempt(order.hasSql(), new CompletableFuture<>());
+            Candidate worker;
+            long planningId;
+            synchronized (this) {
+                worker = awaitWorker(attempt.isSql, failures);
+                if (worker == null) {
+                    return createReply(failures.findRefusal().orElseThrow());
+                }
+                planningId = ++lastPlanningId;
+                worker.attemptsById.put(planningId, attempt);
+            }
+            PlanningReply reply =
+                    runAttempt(
+                            worker, attempt, order.toBuilder().setPlanningId(planningId).build());
+            if (reply == null) {
+                continue;
+            } else if (!reply.hasError()) {
+                updateSuspects(worker, failures);
                 return reply;
-            } else if (attemptCount == MAX_ATTEMPT_COUNT) {
-                return createError(
-                        error.getKind(),
-                        "planning failed %d times; the last cause: %s"
-                                .formatted(attemptCount, error.getMessage()));
+            }
+            Optional<PlanningError> error = failures.addError(worker.workerId, reply.getError());
+            if (error.isPresent()) {
+                return createReply(error.get());
             }
         }
     }
 
-    private PlanningReply runAttempt(PlanningOrder order, Set<Long> triedWorkerIds)
-            throws InterruptedException {
-        Attempt attempt = new Attempt(order.hasSql(), new CompletableFuture<>());
-        Candidate worker;
-        long planningId;
-        synchronized (this) {
-            worker = awaitWorker(attempt.isSql, triedWorkerIds);
-            planningId = ++lastPlanningId;
-            worker.attemptsById.put(planningId, attempt);
-        }
-        triedWorkerIds.add(worker.workerId);
+    /** Returns null if {@code worker} is lost. */
+    private @Nullable PlanningReply runAttempt(
+            Candidate worker, Attempt attempt, PlanningOrder order) throws InterruptedException {
         try {
             worker.connection.sendMessage(
-                    LeaderMessage.newBuilder()
-                            .setPlanningOrder(order.toBuilder().setPlanningId(planningId))
-                            .build());
+                    LeaderMessage.newBuilder().setPlanningOrder(order).build());
             return attempt.reply.get(
                     order.getTimeoutMillis() + TIMEOUT_MARGIN_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (CancellationException _) {
+            return null;
         } catch (ExecutionException | TimeoutException _) {
-            return createError(Kind.KIND_PLANNER_LOST, "the planning worker did not reply");
+            return createReply(
+                    PlanningError.newBuilder()
+                            .setKind(Kind.KIND_PLANNER_LOST)
+                            .setMessage("the planning worker did not reply")
+                            .build());
         } finally {
             if (!attempt.reply.isDone()) {
                 worker.connection.sendMessage(
-                        LeaderMessage.newBuilder().setCancelledPlanningId(planningId).build());
+                        LeaderMessage.newBuilder()
+                                .setCancelledPlanningId(order.getPlanningId())
+                                .build());
             }
             synchronized (this) {
-                worker.attemptsById.remove(planningId);
+                worker.attemptsById.remove(order.getPlanningId());
                 notifyAll();
             }
         }
     }
 
-    /** The oldest worker has the warm planner, whichever coordinator leads. */
-    private synchronized Candidate awaitWorker(boolean isSql, Set<Long> triedWorkerIds)
+    private synchronized void updateSuspects(Candidate planner, PlanningFailures failures) {
+        workersByConnection.values().stream()
+                .map(Candidate::workerId)
+                .filter(failures::hasFailed)
+                .forEach(suspectWorkerIds::add);
+        suspectWorkerIds.remove(planner.workerId);
+    }
+
+    /**
+     * The oldest worker has the warm planner, whichever coordinator leads. Returns null if the
+     * order has a refusal that no registered worker is left to confirm.
+     */
+    private synchronized @Nullable Candidate awaitWorker(boolean isSql, PlanningFailures failures)
             throws InterruptedException {
+        Comparator<Candidate> preference =
+                Comparator.<Candidate, Boolean>comparing(
+                                worker -> failures.isDeferred(worker.workerId))
+                        .thenComparing(worker -> suspectWorkerIds.contains(worker.workerId))
+                        .thenComparingLong(Candidate::startMicros);
         while (true) {
-            Optional<Candidate> choice =
+            List<Candidate> candidates =
                     workersByConnection.values().stream()
+                            .filter(worker -> !failures.hasRefused(worker.workerId))
+                            .toList();
+            if (candidates.isEmpty() && failures.findRefusal().isPresent()) {
+                return null;
+            }
+            Optional<Candidate> choice =
+                    candidates.stream()
                             .filter(worker -> countAttempts(worker, isSql) < MAX_ORDERS_PER_WORKER)
-                            .min(
-                                    Comparator.<Candidate, Boolean>comparing(
-                                                    worker ->
-                                                            triedWorkerIds.contains(
-                                                                    worker.workerId))
-                                            .thenComparingLong(Candidate::startMicros));
+                            .min(preference);
             if (choice.isPresent()) {
                 return choice.get();
             }
@@ -153,9 +190,7 @@ public final class PlanningWorkers {
                 .count();
     }
 
-    private static PlanningReply createError(Kind kind, String message) {
-        return PlanningReply.newBuilder()
-                .setError(PlanningError.newBuilder().setKind(kind).setMessage(message))
-                .build();
+    private static PlanningReply createReply(PlanningError error) {
+        return PlanningReply.newBuilder().setError(error).build();
     }
 }
