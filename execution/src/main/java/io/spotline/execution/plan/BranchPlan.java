@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.execution.capture.OperatorFunctions;
 import io.spotline.execution.operator.KeyDefinition;
+import io.spotline.protocol.message.BranchTask;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageInput;
 import java.util.ArrayList;
@@ -31,6 +32,23 @@ record BranchPlan(
                         .setIsTemplate(true)
                         .addInputs(StageInput.newBuilder().setStageIndex(-1 - origin.nodeIndex))
                         .build());
+    }
+
+    /**
+     * Throws {@link IllegalArgumentException} unless the stage of {@code task} is {@code template}.
+     */
+    void checkStage(BranchTask task, Stage template) {
+        int index = task.getShapeStageIndex();
+        List<String> names =
+                index < stages.size()
+                        ? stages.get(index).stage().getOperatorNamesList()
+                        : List.of();
+        if (!names.equals(template.getOperatorNamesList())) {
+            throw new IllegalArgumentException(
+                    "Stage %d of the branch \"%s\" has the operators %s on a worker, but %s at submission"
+                            .formatted(
+                                    index, task.getName(), names, template.getOperatorNamesList()));
+        }
     }
 
     /** Plans {@code branch}, whose readers outside it gather the datasets {@code gatheredNodes}. */

@@ -210,6 +210,8 @@ public final class PlannedJob implements LoadedJob {
     /** A worker must derive the submitted stages, and those of release 0.1.0 are unconditional. */
     private static OptionalLong findBroadcastLimit(Graph graph, DefinitionContext context) {
         return context instanceof DefinitionContext.Worker(JobStart start)
+                        // The templates of branches can omit a condition.
+                        && start.getGraph().getScattersCount() == 0
                         && start.getGraph().getStagesList().stream()
                                 .noneMatch(ConditionalStages::isConditional)
                 ? OptionalLong.empty()
@@ -270,8 +272,13 @@ public final class PlannedJob implements LoadedJob {
     private JobScatters.DefinedBranch findBranch(TaskSpec task) throws TaskFailedException {
         ClassLoader previousLoader = replaceContextClassLoader(classLoader);
         try {
-            return scatters.getBranch(
-                    task.getBranch(), hasStartedTask, broadcastCache::releaseTablesOf);
+            JobScatters.DefinedBranch branch =
+                    scatters.getBranch(
+                            task.getBranch(), hasStartedTask, broadcastCache::releaseTablesOf);
+            branch.plan()
+                    .checkStage(
+                            task.getBranch(), stageGraph.getStages(TaskStages.getPlanIndex(task)));
+            return branch;
         } catch (RuntimeException | LinkageError cause) {
             String problem =
                     cause instanceof IllegalArgumentException

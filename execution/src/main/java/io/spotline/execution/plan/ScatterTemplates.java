@@ -56,6 +56,10 @@ final class ScatterTemplates {
                                                     .clearInputs()
                                                     .clearSource()
                                                     .setIsTemplate(true)
+                                                    .setHasBranchCommand(
+                                                            !planned.content()
+                                                                    .commandArguments
+                                                                    .isEmpty())
                                                     .build()));
             if (stage.hasSource()) {
                 shapeStage.setSourceIndex(

@@ -364,8 +364,9 @@ public final class StageRun {
 
     public boolean hasCommand() {
         StageGraph graph = job.submission.getGraph();
-        return planIndex < graph.getStageIdentitiesCount()
-                && graph.getStageIdentities(planIndex).getHasCommand();
+        return plan.getHasBranchCommand()
+                || (planIndex < graph.getStageIdentitiesCount()
+                        && graph.getStageIdentities(planIndex).getHasCommand());
     }
 
     /** Returns whether the stage's results are final, so that its consumers may start. */
