@@ -63,3 +63,15 @@ fingerprint. A job of 0.2.0 that relied on literal TSV quotes or on `LC_ALL=C` g
 
 The frozen jobs of 0.1.0 to 0.3.0 have a command, so they restart. To keep reading their checkpoints and digests, `FrozenReleaseIT` marks most of them as
 upgraded in the decision log.
+
+## Release 0.5.0
+
+Commit `d591aa9`. Its fixtures (2.3 MB) have the jobs of 0.3.0, a token, a cache with three entries, a SELECT's result, and three jobs that stop at
+their last upload: one with branches, one that took them from the cache, and a `COPY`. `FrozenBranchesIT` opens them.
+
+0.5.0 could hold wrong records without any sign: a lookup table decoded from gzip bytes, a command's truncated output, a stale hit, or a wrongly excluded
+branch. No stored record says whether that happened, so the plan decides: a job with such a source, a command, reuse or `--max-failed-branches` starts again.
+0.4.0's commands had the same defect, so its frozen jobs now restart too, and the jobs with branches and the `COPY` cover continuing from the Raft storage instead.
+
+A SQL job's jar has its generated code and its own copy of the SQL functions. It therefore finishes with the semantics of the release that compiled it, and a
+restart would not correct it.

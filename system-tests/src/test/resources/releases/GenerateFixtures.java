@@ -2,6 +2,7 @@ import io.spotline.cli.client.ApiClient;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.StageReport;
+import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.storage.object.LocalFiles;
 import io.spotline.storage.s3.S3Config;
@@ -88,7 +89,15 @@ public final class GenerateFixtures {
                     " --retain-completed --retain=87600h",
                     List.of(new StoppedJob("stopped-runs", 36), new StoppedJob("stopped-late", 33),
                             new StoppedJob("stopped-lookup", 26), new StoppedJob("stopped-early", 4),
-                            new StoppedJob("stopped-math", 1, "FrozenMathJob"))));
+                            new StoppedJob("stopped-math", 1, "FrozenMathJob"))),
+            // Commit d591aa9. The jobs of 0.3.0, and those of addBranchesAndQueries.
+            "0.5.0", new Release(
+                    List.of("FrozenRunsJob", "FrozenLookupJob", "FrozenJob"),
+                    List.of("adaptive", "adaptive", "adaptive"),
+                    Set.of(0),
+                    " --retain-completed --retain=87600h",
+                    List.of(new StoppedJob("stopped-runs", 36), new StoppedJob("stopped-late", 33),
+                            new StoppedJob("stopped-lookup", 26), new StoppedJob("stopped-early", 4))));
 
     private static final String HOST_NAME = "coordinator.test";
     private static final int COORDINATOR_PORT = 7070;
@@ -101,6 +110,7 @@ public final class GenerateFixtures {
     private final URI storeEndpoint = URI.create("http://" + host + ":" + STORE_PORT);
     private final List<Process> processes = new ArrayList<>();
     private Path installation;
+    private String version;
     private Release release;
     private String submitCommand;
     private Path work;
@@ -111,7 +121,7 @@ public final class GenerateFixtures {
         work = Files.createTempDirectory("fixtures");
         fixtures = Files.createDirectory(work.resolve("fixtures"));
         Files.writeString(work.resolve("hosts"), host + " " + HOST_NAME + "\n127.0.0.1 localhost\n");
-        String version = runCommand("--version").replace("spotline ", "");
+        version = runCommand("--version").replace("spotline ", "");
         release = RELEASES_BY_VERSION.get(version);
         if (release == null) {
             throw new IllegalArgumentException("RELEASES_BY_VERSION lacks version=" + version);
@@ -178,6 +188,9 @@ public final class GenerateFixtures {
             String submit = submitCommand + " --input=s3://spotline/input/rows.tsv"
                     + connection + " --name=%1$s --idempotency-key=%1$s --output=s3://spotline/%1$s";
             runCommand(submit.formatted("completed") + " --wait" + release.completedJobOptions());
+            if (version.compareTo("0.5.0") >= 0) {
+                addBranchesAndQueries(client, faults, connection);
+            }
 
             // Under checkpoint-all, a job stops at the stage whose uploads the store holds.
             submit += " --policy=checkpoint-all";
@@ -205,6 +218,42 @@ public final class GenerateFixtures {
             client.cancelJob(runCommand(submit.formatted("cancelled")));
             client.setPrice(0, 0.25);
             client.setStatistics(client.getStatistics());
+        }
+    }
+
+    /**
+     * Adds a token, a cache, the result of a SELECT, and jobs that stop at the upload of their last
+     * output: one with branches, one that has taken them from the cache, and a COPY.
+     */
+    private void addBranchesAndQueries(ApiClient client, FaultClient faults, String connection)
+            throws Exception {
+        runCommand("token create analyst token" + connection);
+        createJar("branches.jar", List.of("FrozenBranchJob"));
+        String options = connection + " --name=%1$s --output=s3://spotline/%1$s";
+        String submit = "submit branches.jar FrozenBranchJob" + options;
+        String cache = " --cache=frozen --cache-ttl=87600h";
+        runCommand(submit.formatted("cached") + cache + " --wait");
+        waitUntil(() -> client.listCaches().getCachesList().stream()
+                .anyMatch(report -> report.getEntryCount() == 3));
+
+        String query = "SELECT n % 3 AS k, count(*) AS c FROM generate_series(1, 3000) t(n) GROUP BY 1";
+        SubmitRequest.Builder select =
+                SubmitRequest.newBuilder().setIdempotencyKey("select").setName("select");
+        select.getSqlBuilder().setText(query + " ORDER BY 1").setResultFormat("json");
+        String selectId = client.submitJob(select.build()).getJobId();
+        waitUntil(() -> client.getJob(selectId).getState().equals("completed"));
+
+        Files.writeString(work.resolve("copy.sql"), "COPY (" + query + ") TO 'cohort' (FORMAT csv)");
+        faults.addRule(FaultRule.createRule("PUT", "stopped-.*/cohort/", FaultRule.Action.HOLD_BEFORE)
+                .withCount(Integer.MAX_VALUE));
+        for (String command : List.of(
+                submit.formatted("stopped-branches"),
+                submit.formatted("stopped-cached") + cache,
+                "sql copy.sql --no-wait" + options.formatted("stopped-copy"))) {
+            String jobId = runCommand(command + " --policy=checkpoint-all");
+            waitUntil(() -> client.getJob(jobId).getStagesList().reversed().get(1)
+                    .getCheckpointState().equals("saved"));
+            printStages(client.getJob(jobId));
         }
     }
 

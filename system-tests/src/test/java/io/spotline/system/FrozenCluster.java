@@ -7,6 +7,7 @@ import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.DecisionEntry;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.StoredEnvelope;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.storage.object.LocalFiles;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -109,6 +111,27 @@ final class FrozenCluster implements AutoCloseable {
                 () -> launcher.runCommand("coordinator", "recover", STORE).exitCode() == 0);
     }
 
+    /** Submits {@code className} from the jar in the fixtures' store that has it. */
+    void submitStoredJar(String className, String jobName, String option) throws Exception {
+        for (Path jar : TestFiles.listFiles(getStoreDirectory("jars"))) {
+            try (FileSystem archive = FileSystems.newFileSystem(jar)) {
+                if (Files.exists(archive.getPath(className + ".class"))) {
+                    launcher.checkCommand(
+                            "submit",
+                            jar,
+                            className,
+                            "--name=" + jobName,
+                            "--output=s3://spotline/" + jobName,
+                            option,
+                            COORDINATORS,
+                            CREDENTIALS);
+                    return;
+                }
+            }
+        }
+        throw new IllegalStateException("no stored jar has className=" + className);
+    }
+
     /** Downloads and verifies the output of the job {@code jobName}, and returns the directory. */
     Path downloadOutput(String jobName) throws Exception {
         Path destination = directory.resolve("download-" + jobName);
@@ -122,27 +145,33 @@ final class FrozenCluster implements AutoCloseable {
      * inode number, which no archive preserves.
      *
      * <p>The jobs named {@code continuedJobNames} are also marked as upgraded, so that they keep
-     * their records. No correction changes those, but a jar with a command restarts its job.
+     * their records. No correction changes those, but a command restarts its job.
      */
     void editSubmissions(Set<String> continuedJobNames) throws IOException {
         Path input = directory.resolve("store/spotline/input/rows.tsv");
         String etag = LocalFiles.findFile(input).orElseThrow().etag();
+        editDecisions(
+                record -> {
+                    if (!record.getJobSubmitted().hasGraph()) {
+                        return;
+                    }
+                    JobSubmitted.Builder submission = record.getJobSubmittedBuilder();
+                    streamSplits(submission).forEach(split -> split.setEtag(etag));
+                    if (continuedJobNames.contains(submission.getDefinition().getName())) {
+                        submission.setUpgradedProtocolVersion(Releases.PROTOCOL_VERSION);
+                    }
+                });
+    }
+
+    /** Applies {@code edit} to each record of the decision log, which keeps its format version. */
+    void editDecisions(Consumer<MetadataRecord.Builder> edit) throws IOException {
         for (Path file : TestFiles.listFiles(getStoreDirectory("decisions"))) {
             StoredEnvelope envelope = StoredEnvelope.parseFrom(Files.readAllBytes(file));
             DecisionEntry.Builder entry =
                     DecisionEntry.parseFrom(envelope.getPayload()).toBuilder();
-            entry.getChangesBuilder().getRecordsBuilderList().stream()
-                    .filter(record -> record.getRecord().getJobSubmitted().hasGraph())
-                    .map(record -> record.getRecordBuilder().getJobSubmittedBuilder())
-                    .forEach(
-                            submission -> {
-                                streamSplits(submission).forEach(split -> split.setEtag(etag));
-                                if (continuedJobNames.contains(
-                                        submission.getDefinition().getName())) {
-                                    submission.setUpgradedProtocolVersion(
-                                            Releases.PROTOCOL_VERSION);
-                                }
-                            });
+            entry.getChangesBuilder()
+                    .getRecordsBuilderList()
+                    .forEach(record -> edit.accept(record.getRecordBuilder()));
             ByteString payload = entry.build().toByteString();
             CRC32C checksum = new CRC32C();
             checksum.update(payload.asReadOnlyByteBuffer());

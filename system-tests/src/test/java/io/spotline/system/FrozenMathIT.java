@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.JobReport;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +15,8 @@ class FrozenMathIT {
     void restartsJobAndGivesResultsOfStrictMath(@TempDir Path directory) throws Exception {
         FrozenCluster.extractFixtures("0.4.0", directory);
         try (FrozenCluster cluster = new FrozenCluster(directory)) {
+            cluster.editSubmissions(Set.of("stopped-runs"));
+            cluster.recoverGroup();
             cluster.startCoordinator();
             cluster.startWorkers();
 
@@ -29,7 +32,7 @@ class FrozenMathIT {
                             IntStream.range(0, 2000)
                                     .mapToObj(key -> StrictMath.exp(StrictMath.log(key + 1.5) / 3))
                                     .toList());
-            // The other jobs have no such call, and never read their input again.
+            // The restart leaves the checkpoints of other jobs.
             assertThat(
                             FrozenReleaseIT.awaitCompletion(cluster, "stopped-runs")
                                     .getRestoredPartitionCount())

@@ -64,7 +64,8 @@ class FrozenReleaseIT {
                         33,
                         "stopped-runs",
                         36)),
-        V0_4_0("0.4.0", V0_3_0.partCount, V0_3_0.stoppedStageIndexes);
+        V0_4_0("0.4.0", V0_3_0.partCount, V0_3_0.stoppedStageIndexes),
+        V0_5_0("0.5.0", V0_3_0.partCount, V0_3_0.stoppedStageIndexes);
 
         final String version;
         final int partCount;
@@ -100,23 +101,11 @@ class FrozenReleaseIT {
             checkEndedJobs(cluster);
             for (String jobName : release.stoppedStageIndexes.keySet()) {
                 JobReport report = cluster.client.getJob(findJob(cluster, jobName).getJobId());
-                boolean isRestarted = release != Release.V0_4_0;
+                // Each has a command. FrozenBranchesIT continues jobs from the Raft storage.
                 assertThat(cluster.client.getJobLog(report.getJobId()).toString())
-                        .containsOnlyOnce(
-                                isRestarted
-                                        ? "starting again from the input"
-                                        : "continuing from the checkpoints");
-                assertThat(
-                                report.getStagesList().stream()
-                                        .noneMatch(
-                                                stage ->
-                                                        stage.getCheckpointState().equals("saved")))
-                        .isEqualTo(isRestarted);
-            }
-            // A restarted job reads its input, whose ETag only editSubmissions can pin.
-            if (release == Release.V0_4_0) {
-                cluster.startWorkers();
-                checkContinuedJobs(cluster, release.stoppedStageIndexes);
+                        .containsOnlyOnce("starting again from the input");
+                assertThat(report.getStagesList())
+                        .noneMatch(stage -> stage.getCheckpointState().equals("saved"));
             }
             // Self-repair would replace unreadable Raft storage, under a new group epoch.
             assertThat(cluster.getStoreDirectory("groups/1")).doesNotExist();
@@ -133,9 +122,9 @@ class FrozenReleaseIT {
             cluster.startCoordinator();
             cluster.startWorkers();
 
-            assertThat(awaitFrozenOutput(cluster, "stopped-early").getRestoredPartitionCount() == 0)
-                    .as("whether the job has restarted")
-                    .isEqualTo(release != Release.V0_4_0);
+            assertThat(awaitFrozenOutput(cluster, "stopped-early").getRestoredPartitionCount())
+                    .as("restored partitions of the restarted job")
+                    .isZero();
             checkContinuedJobs(cluster, continuedStageIndexes);
         }
     }

@@ -35,16 +35,14 @@ class FrozenRetentionIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.3.0", "0.4.0"})
+    @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
     void opensRetainedDataTaskLogsAndRuns(String version, @TempDir Path directory)
             throws Exception {
         FrozenCluster.extractFixtures(version, directory);
         try (FrozenCluster cluster = new FrozenCluster(directory)) {
-            if (version.equals("0.3.0")) {
-                // A restart would discard the runs.
-                cluster.editSubmissions(Set.of("stopped-runs"));
-                cluster.recoverGroup();
-            }
+            // A restart would discard the runs.
+            cluster.editSubmissions(Set.of("stopped-runs"));
+            cluster.recoverGroup();
             cluster.startCoordinator();
 
             String jobId = FrozenReleaseIT.findJob(cluster, "completed").getJobId();

@@ -1,5 +1,8 @@
 package io.spotline.coordinator.upgrade;
 
+import io.spotline.plan.SourceSplits;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.protocol.message.StageIdentity;
 import java.util.function.Predicate;
 
 /**
@@ -35,9 +38,9 @@ enum RestartReason {
             "rejected records name other inputs and operators",
             job -> job.submission().getGraph().hasRejectsOutput()),
     REUSED_STAGES(
-            4,
-            "the equality of its reused stages is not proven",
-            job -> job.submission().hasResumption()),
+            5,
+            "the equality of its reused stages or cached branches is not proven",
+            job -> job.submission().hasResumption() || job.submission().hasCacheLookup()),
     MATH_INTRINSICS(
             4,
             "Math.log, exp, pow and the like give the results of StrictMath",
@@ -52,7 +55,19 @@ enum RestartReason {
             job ->
                     job.submission().getGraph().getStagesList().stream()
                             .flatMap(stage -> stage.getOperatorNamesList().stream())
-                            .anyMatch(name -> name.startsWith("side files")));
+                            .anyMatch(name -> name.startsWith("side files"))),
+    BRANCH_TABLES(
+            5,
+            "a divided task of a branch reads the right lookup tables",
+            job -> hasSequentialBranchSource(job.submission().getGraph())),
+    SIGNALLED_COMMANDS(
+            5,
+            "the output of a command with a killed process is discarded",
+            job -> mayRunCommand(job.submission().getGraph())),
+    EXCLUDED_BRANCHES(
+            5,
+            "a fault of a machine or of a shared file excludes no branch",
+            job -> job.submission().getOptions().getMaxFailedBranchCount() > 0);
 
     /** The protocol version of the last release with the earlier records. */
     private final int lastProtocolVersion;
@@ -72,5 +87,18 @@ enum RestartReason {
     boolean appliesTo(EarlierJob job) {
         return JobUpgrader.getProtocolVersion(job.submission()) <= lastProtocolVersion
                 && isAffected.test(job);
+    }
+
+    /** The identity of a template stage does not show the commands of its branches. */
+    private static boolean mayRunCommand(StageGraph graph) {
+        return graph.getStageIdentitiesList().stream().anyMatch(StageIdentity::getHasCommand)
+                || (graph.getBranchesCount() > 0 && graph.getHasCommands());
+    }
+
+    private static boolean hasSequentialBranchSource(StageGraph graph) {
+        return graph.getBranchesList().stream()
+                .flatMap(branch -> branch.getSourcesList().stream())
+                .flatMap(source -> source.getTasksList().stream())
+                .anyMatch(task -> SourceSplits.isSequential(task.getSplitsList()));
     }
 }

@@ -6,6 +6,8 @@ import io.spotline.api.Command;
 import io.spotline.api.CsvOptions;
 import io.spotline.api.Pipeline;
 import io.spotline.protocol.Releases;
+import io.spotline.protocol.message.CacheLookup;
+import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.RejectsOutput;
 import io.spotline.protocol.message.Resumption;
@@ -117,6 +119,32 @@ class JobUpgraderTest {
                 .contains(
                         RestartReason.REJECTED_RECORDS.description,
                         RestartReason.REUSED_STAGES.description);
+    }
+
+    @Test
+    void restartsAJobThatMayHoldAWrongResultOfRelease5() throws IOException {
+        JarReferences code = scanClass("Unaffected", "");
+        JobSubmitted.Builder submission = createSubmission(5);
+        InputSplit.Builder split =
+                submission
+                        .getGraphBuilder()
+                        .addBranchesBuilder()
+                        .addSourcesBuilder()
+                        .addTasksBuilder()
+                        .addSplitsBuilder();
+        assertThat(listReasons(submission, code)).isEmpty();
+
+        split.setRangeBytes(1 << 24);
+        submission.getGraphBuilder().addStageIdentitiesBuilder().setHasCommand(true);
+        submission.getOptionsBuilder().setMaxFailedBranchCount(1);
+        submission.setCacheLookup(CacheLookup.getDefaultInstance());
+
+        assertThat(listReasons(submission, code))
+                .containsExactly(
+                        RestartReason.REUSED_STAGES.description,
+                        RestartReason.BRANCH_TABLES.description,
+                        RestartReason.SIGNALLED_COMMANDS.description,
+                        RestartReason.EXCLUDED_BRANCHES.description);
     }
 
     @Test
