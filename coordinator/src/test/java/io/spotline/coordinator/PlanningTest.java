@@ -243,13 +243,16 @@ class PlanningTest extends SingleMemberFixture {
         waitUntil("the expired result is deleted", () -> Files.notExists(result));
     }
 
-    @Test
-    void readsAndDeletesTheResultInACopyOfTheStore() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void readsAndDeletesTheResultInACopyOfTheStore(boolean isCompletedBefore) throws Exception {
         String jobId;
         try (ScriptedWorker worker = connectPlanner(1, 0)) {
             jobId = submitQuery(worker);
-            worker.completeTasks(2);
-            group.waitForJobEnd(jobId);
+            if (isCompletedBefore) {
+                worker.completeTasks(2);
+                group.waitForJobEnd(jobId);
+            }
         }
         String path = "/v1/jobs/" + jobId + "/result";
         group.wipeMember(0);
@@ -261,6 +264,10 @@ class PlanningTest extends SingleMemberFixture {
         group.storeName = "copy";
         Coordinator.recoverGroup(group.getStoreUri());
         group.startAllMembers();
+        try (ScriptedWorker worker = connectPlanner(2, 0)) {
+            worker.completeTasks(isCompletedBefore ? 0 : 2);
+            group.waitForJobEnd(jobId);
+        }
 
         assertThat(group.callLeader("GET", path + "/1").body()).isEqualTo("1\n");
         assertThat(group.callLeader("DELETE", path).statusCode()).isEqualTo(200);

@@ -10,7 +10,9 @@ import com.google.common.io.MoreFiles;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import com.google.protobuf.util.JsonFormat;
+import io.spotline.protocol.message.CacheList;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.protocol.message.TokenList;
 import io.spotline.protocol.message.TokenRequest;
 import java.net.http.HttpResponse;
@@ -104,6 +106,35 @@ class TokenTest {
                         "POST /v1/fleet",
                         "PUT /v1/statistics",
                         "POST /v1/store-probe");
+    }
+
+    @Test
+    void letsOnlyTheOwnerAndAdminsChangeTheSizeLimitOfACache() throws Exception {
+        assertThat(submitWithCache(ANN_TOKEN, "first", 2000).statusCode()).isBetween(200, 201);
+
+        assertError(submitWithCache(BOB_TOKEN, "smaller", 1000), "forbidden", "belongs to ann");
+        assertThat(submitWithCache(BOB_TOKEN, "equal", 2000).statusCode()).isBetween(200, 201);
+        assertThat(submitWithCache(BOB_TOKEN, "default", 0).statusCode()).isBetween(200, 201);
+        assertThat(readCacheLimitBytes()).isEqualTo(2000);
+
+        assertThat(submitWithCache(group.credentials.getApiToken(), "admin", 1000).statusCode())
+                .isBetween(200, 201);
+        assertThat(readCacheLimitBytes()).isEqualTo(1000);
+    }
+
+    private HttpResponse<String> submitWithCache(
+            String token, String outputPath, long maxCacheBytes) throws Exception {
+        SubmitRequest.Builder request = group.createRequest(outputPath);
+        request.getGraphBuilder().addScattersBuilder();
+        request.getGraphBuilder().addStageIdentitiesBuilder();
+        request.getOptionsBuilder().setCacheName("nightly").setMaxCacheBytes(maxCacheBytes);
+        return sendRequest(token, "POST", "/v1/jobs", JsonFormat.printer().print(request));
+    }
+
+    private double readCacheLimitBytes() throws Exception {
+        return parseReply(group.callLeader("GET", "/v1/caches"), CacheList.newBuilder())
+                .getCaches(0)
+                .getMaxBytes();
     }
 
     @Test

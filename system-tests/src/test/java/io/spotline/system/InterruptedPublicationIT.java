@@ -54,17 +54,34 @@ class InterruptedPublicationIT extends WorkerFaultFixture {
     }
 
     @Test
-    @ExpectedToFail("The store looks the same as after the move of a published output")
-    void completesNoJobWhosePartsWereDeletedBeforeThePut() throws Exception {
+    void failsJobWhosePartsWereDeletedBeforeThePutWasApplied() throws Exception {
         startCluster();
-        // Under load, the leader can repeat the PUT before it is killed.
+        String jobId = deleteOutputBeforeThePut();
+
+        cluster.storeFaults.clearRules();
+        cluster.storeFaults.releaseAllRequests();
+
+        assertThat(cluster.awaitState(jobId, JobStates.FAILED).getFailure().getMessage())
+                .contains("all of its files were deleted");
+    }
+
+    private String deleteOutputBeforeThePut() throws Exception {
+        // Under load, the leader can repeat the PUT.
         cluster.storeFaults.addRule(
                 FaultRule.createRule("PUT", "_manifest\\.json$", FaultRule.Action.HOLD_BEFORE)
                         .withCount(Integer.MAX_VALUE));
         String jobId = cluster.submitGatedJob("lineage");
         cluster.storeFaults.awaitHeldRequest(Conditions.TIMEOUT);
-
         cluster.store.deletePrefix(OUTPUT_URI);
+        return jobId;
+    }
+
+    @Test
+    @ExpectedToFail("The store looks the same as after the move of a published output")
+    void completesNoJobWhosePartsWereDeletedBeforeThePut() throws Exception {
+        startCluster();
+        String jobId = deleteOutputBeforeThePut();
+
         cluster.revokeLeader(List.of());
 
         JobReport report =

@@ -1,5 +1,6 @@
 package io.spotline.coordinator.cache;
 
+import io.spotline.coordinator.access.Caller;
 import io.spotline.coordinator.cache.StoredCache.Descriptor;
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.coordinator.submission.SubmissionPlanner;
@@ -64,7 +65,8 @@ public final class CacheCatalog {
      * Returns {@code job}, whose inputs are pinned, with the lookup of its branches if it has a
      * cache.
      */
-    public JobSubmitted addLookup(JobSubmitted job) throws IOException, InterruptedException {
+    public JobSubmitted addLookup(JobSubmitted job, Caller caller)
+            throws IOException, InterruptedException {
         JobOptions options = job.getOptions();
         if (options.getCacheName().isEmpty()) {
             return job;
@@ -85,7 +87,7 @@ public final class CacheCatalog {
                             .setJobId(job.getDefinition().getJobId())
                             .setTimeMicros(nowMicros)
                             .setExpiryMicros((long) ((double) nowMicros + ttlSeconds * 1e6))
-                            .setMaxCacheBytes(options.getMaxCacheBytes())
+                            .setMaxCacheBytes(selectMaxBytes(cache, options, caller))
                             .addAllKeyIds(finder.listKeyIds())
                             .build());
         } finally {
@@ -106,6 +108,22 @@ public final class CacheCatalog {
             // The next collection deletes their data.
             var _ = deleteUnusedDescriptors(name, generation);
         }
+    }
+
+    /** The newest use sets the size limit, which deletes entries, so only the owner changes it. */
+    private long selectMaxBytes(StoredCache cache, JobOptions options, Caller caller)
+            throws IOException {
+        String owner =
+                leader.getState().findCacheOwner(options.getCacheName()).orElse(caller.name());
+        if (caller.canActFor(owner)) {
+            return options.getMaxCacheBytes();
+        }
+        long maxBytes =
+                cache.readUses().stream().findFirst().map(CacheUse::getMaxCacheBytes).orElse(0L);
+        if (options.getMaxCacheBytes() != 0 && options.getMaxCacheBytes() != maxBytes) {
+            caller.checkOwner(owner, "the size limit of the cache " + options.getCacheName());
+        }
+        return maxBytes;
     }
 
     public CacheList listCaches() throws IOException {

@@ -115,7 +115,8 @@ final class JobSubmitter {
         try {
             if (state.findJobByIdempotencyKey(key).isEmpty()) {
                 commitSubmission(
-                        factory.createSubmission().toBuilder().setOwner(caller.name()).build());
+                        factory.createSubmission().toBuilder().setOwner(caller.name()).build(),
+                        caller);
             }
         } catch (RequestRefusedException e) {
             // A concurrent request with the same key may have reserved or published the output.
@@ -144,7 +145,7 @@ final class JobSubmitter {
         return leader.getReporter().findLoggedReport(jobId).orElseThrow();
     }
 
-    private void commitSubmission(JobSubmitted submission)
+    private void commitSubmission(JobSubmitted submission, Caller caller)
             throws IOException, InterruptedException {
         JobDefinition definition = submission.getDefinition();
         checkOutput(submission);
@@ -154,7 +155,7 @@ final class JobSubmitter {
                         state,
                         context.store());
         AccessProbes.checkAccess(context.store(), pinned);
-        JobSubmitted planned = leader.getCaches().addLookup(pinned);
+        JobSubmitted planned = leader.getCaches().addLookup(pinned, caller);
         // Another job can have published and ended while the inputs were listed.
         checkOutput(submission);
         claimCache(planned);
@@ -173,7 +174,7 @@ final class JobSubmitter {
             return;
         }
         if (outcome == RecordOutcome.RECORD_OUTCOME_CACHE_DELETED) {
-            commitSubmission(submission);
+            commitSubmission(submission, caller);
             return;
         }
         if (outcome == RecordOutcome.RECORD_OUTCOME_DATA_RELEASED) {

@@ -8,6 +8,8 @@ import io.spotline.protocol.message.RetainedData;
 import io.spotline.protocol.message.RetainedStage;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageResult;
+import io.spotline.protocol.message.StateImage;
+import io.spotline.protocol.message.StateRecord;
 import io.spotline.storage.object.StorageUris;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,6 +42,22 @@ public final class RecordRelocator {
             return relocated.build();
         }
         return record;
+    }
+
+    /**
+     * Gives each SELECT its output in the current store. Many components read an output URI, so
+     * this changes the state that a recovery restores.
+     */
+    public StateImage relocateQueryResults(StateImage image) {
+        StateImage.Builder relocated = image.toBuilder();
+        for (StateRecord.Builder record : relocated.getRecordsBuilderList()) {
+            if (record.getRecord().getJobSubmitted().hasQueryResult()) {
+                JobDefinition.Builder job =
+                        record.getRecordBuilder().getJobSubmittedBuilder().getDefinitionBuilder();
+                job.setOutputUri(layout.getResultUri(job.getJobId()));
+            }
+        }
+        return relocated.build();
     }
 
     private void relocateSubmission(JobSubmitted.Builder job) {

@@ -1,6 +1,7 @@
 package io.spotline.coordinator.publication;
 
 import io.spotline.coordinator.metadata.JobMetadata;
+import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.coordinator.submission.ReusedParts;
 import io.spotline.coordinator.tenure.Futures;
 import io.spotline.protocol.JobStates;
@@ -71,13 +72,15 @@ public final class JobPublisher {
 
     private final PublishingTenure leader;
     private final ObjectStore store;
+    private final StoreLayout layout;
     private final OutputPublisher publisher;
     private final MountWatchdog watchdog;
     private final Map<Long, String> problemsByJobId = new ConcurrentHashMap<>();
     private final Map<Long, Set<ObjectInfo>> verifiedObjectsByJobId = new ConcurrentHashMap<>();
     private final Map<Long, Integer> rejectionCountsByJobId = new ConcurrentHashMap<>();
 
-    public JobPublisher(PublishingTenure leader, ObjectStore store) {
+    public JobPublisher(PublishingTenure leader, ObjectStore store, StoreLayout layout) {
+        this.layout = layout;
         this.leader = leader;
         this.store = store;
         publisher = new OutputPublisher(store);
@@ -258,7 +261,7 @@ public final class JobPublisher {
         return new PartVerifier(
                 store,
                 convertCommit(job, proposal),
-                ReusedParts.findSourceUris(submission, proposal),
+                ReusedParts.findSourceUris(submission, proposal, layout),
                 getVerifiedObjects(job.getJobId()));
     }
 
@@ -315,6 +318,12 @@ public final class JobPublisher {
                             attempts.recordDenial();
                             leader.getOutputFinder().recordOutput(job.getJobId());
                             failJob(job, DAMAGED_OUTPUT_REASON);
+                            return;
+                        }
+                        if (publisher.hasOrphanedManifest(convertCommit(job, decision))) {
+                            failJob(
+                                    job,
+                                    "all of its files were deleted or moved before the job had completed");
                             return;
                         }
                     } catch (StorageException e) {

@@ -1,11 +1,14 @@
 package io.spotline.coordinator.submission;
 
+import io.spotline.coordinator.metadata.RecordRelocator;
+import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.BranchLookup;
 import io.spotline.protocol.message.CommitDecided;
 import io.spotline.protocol.message.CommittedOutput;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageResult;
@@ -24,8 +27,17 @@ import java.util.stream.IntStream;
 public final class ReusedParts {
     private ReusedParts() {}
 
-    /** Returns the attempts URI that holds each part of {@code commit} that {@code job} reuses. */
-    public static Map<PartId, String> findSourceUris(JobSubmitted job, CommitDecided commit) {
+    /**
+     * Returns the attempts URI that holds each part of {@code commit} that {@code submission}
+     * reuses.
+     */
+    public static Map<PartId, String> findSourceUris(
+            JobSubmitted submission, CommitDecided commit, StoreLayout layout) {
+        JobSubmitted job =
+                new RecordRelocator(layout)
+                        .relocateRecord(
+                                MetadataRecord.newBuilder().setJobSubmitted(submission).build())
+                        .getJobSubmitted();
         Map<PartId, String> sourceUrisByPart = new HashMap<>();
         for (int index = 0; index < job.getResumption().getStagesCount(); index++) {
             Stage plan = job.getGraph().getStages(index);

@@ -4,6 +4,7 @@ import io.spotline.coordinator.metadata.DecisionLog;
 import io.spotline.coordinator.metadata.DecisionLog.NumberedEntry;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
+import io.spotline.coordinator.metadata.RecordRelocator;
 import io.spotline.coordinator.metadata.UnusableStateException;
 import io.spotline.coordinator.replication.ClusterClock;
 import io.spotline.coordinator.replication.RaftMember;
@@ -109,7 +110,9 @@ public final class DecisionWriter implements RecordFeed.DecisionFlusher {
         if (!state.containsPosition(last.getChanges().getPosition())) {
             // A recovered group, or a quorum with outdated disks.
             LOG.warn("restoring the metadata from decision log entry {}", last.number());
-            start.setRestoredState(log.replayEntries(last));
+            start.setRestoredState(
+                    new RecordRelocator(context.layout())
+                            .relocateQueryResults(log.replayEntries(last)));
         }
         return last;
     }

@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,11 +28,13 @@ public final class FileLists {
     /** The suffix of such a part file. No extension can equal it. */
     public static final String SUFFIX = ".file-list";
 
-    public static final int MAX_FILE_COUNT = 100_000;
+    /** No manifest can list more files. */
+    public static final long MAX_FILE_COUNT =
+            OutputManifest.MAX_BYTES / OutputManifest.ENTRY_OVERHEAD_BYTES;
+
     public static final String LIMIT_MESSAGE =
-            "the job's outputs by key exceed the limit of "
-                    + MAX_FILE_COUNT
-                    + " files; use fewer keys";
+            "the job's files exceed the limit of %d bytes in its manifest, which is about a million files; use fewer keys, outputs or branches, or write a branch's records with toFile"
+                    .formatted(OutputManifest.MAX_BYTES);
 
     static final String SEGMENTS_DIRECTORY = "segments";
     private static final Pattern EXTENSION = Pattern.compile("(\\.[A-Za-z0-9_]{1,16}){1,4}");
@@ -95,10 +98,14 @@ public final class FileLists {
     /**
      * Replaces each output's lists by their files, in name order. Objects are below {@code
      * baseUri}.
+     *
+     * @throws OutputLimitException if the result exceeds {@link OutputManifest#MAX_BYTES}
      */
     public static OutputManifest expandLists(
             ObjectStore store, OutputManifest manifest, String baseUri) throws IOException {
         List<Entry> lists = manifest.files().stream().filter(FileLists::isFileList).toList();
+        AtomicLong manifestBytes = new AtomicLong();
+        addEntryBytes(manifestBytes, manifest.files(), baseUri);
         if (lists.isEmpty()) {
             return manifest;
         }
@@ -106,11 +113,9 @@ public final class FileLists {
         ParallelTransfers.transferAll(
                 lists.stream().filter(list -> list.length() > 0).toList(),
                 list -> {
-                    readList(store, list, baseUri)
-                            .forEach(file -> filesByPath.put(file.path(), file));
-                    if (filesByPath.size() > MAX_FILE_COUNT) {
-                        throw new OutputLimitException(baseUri, LIMIT_MESSAGE);
-                    }
+                    List<Entry> files = readList(store, list, baseUri);
+                    addEntryBytes(manifestBytes, files, baseUri);
+                    files.forEach(file -> filesByPath.put(file.path(), file));
                 });
         Map<String, List<Entry>> filesByOutput =
                 Stream.concat(
@@ -121,6 +126,18 @@ public final class FileLists {
                 manifest.outputs().stream()
                         .flatMap(name -> filesByOutput.getOrDefault(name, List.of()).stream())
                         .toList());
+    }
+
+    private static void addEntryBytes(AtomicLong manifestBytes, List<Entry> files, String baseUri)
+            throws OutputLimitException {
+        long byteCount =
+                files.stream()
+                        .filter(file -> !isFileList(file))
+                        .mapToLong(file -> OutputManifest.estimateEntryBytes(file.path()))
+                        .sum();
+        if (manifestBytes.addAndGet(byteCount) > OutputManifest.MAX_BYTES) {
+            throw new OutputLimitException(baseUri, LIMIT_MESSAGE);
+        }
     }
 
     /** Returns {@code part}, followed by the files that it lists. */

@@ -6,16 +6,14 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
-import com.google.gson.JsonElement;
-import com.google.gson.JsonObject;
-import com.google.gson.JsonParseException;
-import com.google.gson.JsonParser;
-import com.google.gson.JsonPrimitive;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -44,13 +42,18 @@ public record OutputManifest(
         @Nullable Map<String, TsvValues> tsvValues,
         @Nullable List<FailedBranch> failedBranches,
         List<Entry> files) {
-    private static final String FORMAT = "spotline-output";
-    private static final int VERSION = 1;
+    /** Limits the sum of {@link #estimateEntryBytes} that a job commits. Readers have no limit. */
+    public static final long MAX_BYTES = 256L << 20;
+
+    /** The field names, length and digest of an entry, and the directories of an attempt. */
+    static final int ENTRY_OVERHEAD_BYTES = 180;
+
+    static final String FORMAT = "spotline-output";
+    static final int VERSION = 1;
     // Has files without xxh3, which a reader of version 1 cannot verify.
-    private static final int CRC_VERSION = 2;
-    private static final long MAX_BYTES = 256L << 20;
-    private static final Gson GSON =
-            new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create();
+    static final int CRC_VERSION = 2;
+
+    static final Gson GSON = new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create();
 
     /**
      * One part file. Both paths are relative to the output URI.
@@ -178,46 +181,17 @@ public record OutputManifest(
             throws IOException {
         String uri = OutputLayout.getManifestUri(outputUri);
         Optional<ObjectInfo> object = store.findObject(uri);
-        if (object.isEmpty() || object.get().length() > MAX_BYTES) {
+        if (object.isEmpty()) {
             return Optional.empty();
         }
-        String text;
-        try (var input = store.openObject(object.get(), 0)) {
-            text = new String(input.readAllBytes(), UTF_8);
+        try (InputStream input = store.openObject(object.get(), 0)) {
+            return ManifestParser.parseManifest(uri, input);
         }
-        if (!text.contains(FORMAT)) {
-            return Optional.empty();
-        }
-        JsonElement document;
-        try {
-            document = JsonParser.parseString(text);
-        } catch (JsonParseException e) {
-            throw new MalformedManifestException(
-                    uri, uri + " is not valid JSON: " + e.getMessage(), e);
-        }
-        if (!(document instanceof JsonObject fields)
-                || !new JsonPrimitive(FORMAT).equals(fields.get("format"))) {
-            return Optional.empty();
-        }
-        if (!new JsonPrimitive(VERSION).equals(fields.get("version"))
-                && !new JsonPrimitive(CRC_VERSION).equals(fields.get("version"))) {
-            throw new StorageException(
-                    uri,
-                    uri
-                            + " has version="
-                            + fields.get("version")
-                            + ", but this release reads up to version="
-                            + CRC_VERSION
-                            + "; upgrade Spotline",
-                    null);
-        }
-        try {
-            return Optional.of(GSON.fromJson(fields, OutputManifest.class));
-        } catch (RuntimeException e) {
-            // Gson wraps what a record's constructor throws.
-            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-            throw new MalformedManifestException(uri, uri + " is malformed: " + cause, e);
-        }
+    }
+
+    /** Returns about how many bytes the entry of the file {@code path} takes, in any layout. */
+    public static long estimateEntryBytes(String path) {
+        return ENTRY_OVERHEAD_BYTES + 2L * path.length();
     }
 
     /** Returns the manifest of the outputs {@code names}, or of all if there are no names. */
@@ -278,7 +252,12 @@ public record OutputManifest(
     }
 
     public byte[] encodeJson() {
-        return (GSON.toJson(this) + "\n").getBytes(UTF_8);
+        var content = new ByteArrayOutputStream();
+        try (var writer = new PrintWriter(content, /* autoFlush= */ false, UTF_8)) {
+            GSON.toJson(this, writer);
+            writer.write('\n');
+        }
+        return content.toByteArray();
     }
 
     private static void checkPath(String path) {

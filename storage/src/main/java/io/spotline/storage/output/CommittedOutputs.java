@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 public final class CommittedOutputs {
     private final ObjectStore store;
     private final Map<String, Optional<OutputManifest>> manifestsByUri = new ConcurrentHashMap<>();
+    private final Set<String> permittedUris = ConcurrentHashMap.newKeySet();
     private final IdentityHashMap<OutputManifest, Set<String>> pathsByManifest =
             new IdentityHashMap<>();
 
@@ -28,16 +29,18 @@ public final class CommittedOutputs {
     }
 
     /**
-     * Permits writes to {@code outputUri} if it holds {@code manifest}, so an upload can repeat.
+     * Permits writes of the files of {@code manifest} to {@code outputUri} if that holds the same
+     * manifest, so an upload can repeat.
      */
     void permitOutput(String outputUri, Optional<OutputManifest> manifest) throws IOException {
         if (manifest.isPresent() && findManifest(outputUri).equals(manifest)) {
-            manifestsByUri.put(
+            String prefix =
                     StorageUris.isS3Uri(outputUri)
                             ? outputUri
                             : StorageUris.formatFileUri(StorageUris.getPath(outputUri).toRealPath())
-                                    + "/",
-                    Optional.empty());
+                                    + "/";
+            permittedUris.add(prefix + OutputLayout.MANIFEST_NAME);
+            manifest.get().files().forEach(file -> permittedUris.add(prefix + file.object()));
         }
     }
 
@@ -63,6 +66,7 @@ public final class CommittedOutputs {
             String path = uri.substring(index + 1);
             OutputManifest manifest = findManifest(outputUri).orElse(null);
             if (manifest != null
+                    && !permittedUris.contains(uri)
                     && (path.equals(OutputLayout.MANIFEST_NAME)
                             || path.startsWith(OutputLayout.S3_ATTEMPTS_DIRECTORY + "/")
                             || manifest.outputs().stream()

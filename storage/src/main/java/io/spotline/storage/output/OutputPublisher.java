@@ -129,6 +129,19 @@ public final class OutputPublisher {
         return findOwnManifest(outputUri, jobId).isPresent();
     }
 
+    /** Returns whether the S3 output has the manifest of {@code commit}, but none of its files. */
+    public boolean hasOrphanedManifest(OutputCommit commit) throws IOException {
+        String outputUri = commit.outputUri();
+        List<OutputManifest.Entry> parts = OutputManifest.createManifest(commit, outputUri).files();
+        // The lookup of one part usually spares the download of the manifest.
+        return StorageUris.isS3Uri(outputUri)
+                && !parts.isEmpty()
+                && store.findObject(StorageUris.joinUri(outputUri, parts.getFirst().object()))
+                        .isEmpty()
+                && findOrphanedManifest(outputUri).isPresent()
+                && hasOwnManifest(outputUri, commit.jobId());
+    }
+
     /** Throws if the bucket of an S3 output is absent, which a lookup reports as an absent key. */
     public void verifyBucket(String outputUri) throws IOException {
         if (StorageUris.isS3Uri(outputUri)) {
@@ -166,7 +179,7 @@ public final class OutputPublisher {
     public String stageOutput(OutputCommit commit) throws IOException {
         String outputUri = commit.outputUri();
         if (StorageUris.isS3Uri(outputUri)) {
-            // This enforces the limit on the file count.
+            // This enforces the limit on the manifest's size.
             var _ =
                     FileLists.expandLists(
                             store, OutputManifest.createManifest(commit, outputUri), outputUri);

@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -203,10 +204,18 @@ interface AssembledFilesContract {
     default void refusesADamagedListAndTooManyFiles() throws IOException {
         OutputCommit commit = addListedOutput(new OutputCommit(getBaseUri() + "out", 1, List.of()));
         String lines =
-                IntStream.rangeClosed(0, FileLists.MAX_FILE_COUNT)
+                IntStream.range(0, 120_000)
                         .mapToObj(index -> FileLists.formatLine(index + ".txt", 0, 0) + "\n")
                         .collect(Collectors.joining());
-        OutputCommit.Output largeOutput = putList(commit, COMMITTED_ID, lines);
+        OutputCommit.Output output = putList(commit, COMMITTED_ID, lines);
+        int listCount = 20;
+        var largeOutput =
+                new OutputCommit.Output(
+                        output.name(),
+                        output.fileSuffix(),
+                        Collections.nCopies(listCount, output.parts().getFirst()),
+                        null,
+                        Collections.nCopies(listCount, 0));
         OutputPublisher publisher = new OutputPublisher(getStore());
 
         assertThatThrownBy(() -> publisher.publishOutput(commit))
@@ -218,6 +227,11 @@ interface AssembledFilesContract {
                                                 commit.outputUri(), 1, List.of(largeOutput))))
                 .isInstanceOf(OutputLimitException.class);
         assertThat(publisher.isOutputPresent(commit.outputUri())).isFalse();
+        String attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), 1);
+        OutputManifest parts =
+                OutputManifest.createManifest(
+                        new OutputCommit(commit.outputUri(), 1, List.of(output)), attemptsUri);
+        assertThat(FileLists.expandLists(getStore(), parts, attemptsUri).files()).hasSize(120_000);
     }
 
     /** Writes a segment and two attempts of the output {@code listed}, and commits one of them. */

@@ -941,6 +941,20 @@ interface ExportContract extends AssembledFilesContract {
     }
 
     @Test
+    default void addsNoFileToAnOutputInARepeatedUpload(@TempDir Path directory) throws IOException {
+        commitOutput("out", 1);
+        new OutputReader(getStore()).downloadOutput(getBaseUri() + "out", directory);
+        exportOutput("out", "copy");
+        Files.writeString(directory.resolve("counts/part-00000.sorted.tsv"), "derived");
+
+        assertThatThrownBy(
+                        () ->
+                                DirectoryUploader.uploadDirectory(
+                                        getStore(), directory, getBaseUri() + "copy", _ -> {}))
+                .hasMessageContaining("counts/part-00000.sorted.tsv would change");
+    }
+
+    @Test
     default void refusesToUploadAnOutputThatLacksAFile(@TempDir Path directory) throws IOException {
         commitOutput("out", 1);
         new OutputReader(getStore()).downloadOutput(getBaseUri() + "out", directory);
