@@ -52,10 +52,7 @@ public final class DependencyDigester {
     public Optional<String> findDifference(Dependency dependency) {
         DependencyKey key = new DependencyKey(dependency.getKind(), dependency.getName());
         try {
-            long digest = computeDigest(key);
-            if (digest == dependency.getDigest()
-                    || (digest == 0
-                            && key.kind() == DependencyKind.DEPENDENCY_KIND_WRITTEN_CONTENT)) {
+            if (computeDigest(key) == dependency.getDigest()) {
                 return Optional.empty();
             }
             List<Path> newPaths =
@@ -143,8 +140,7 @@ public final class DependencyDigester {
             case DEPENDENCY_KIND_LISTING -> files.digestListing(path);
             case DEPENDENCY_KIND_BYTECODE ->
                     PythonBytecode.isUnchecked(path) ? files.digestContent(path) : 0;
-            case DEPENDENCY_KIND_CONTENT, DEPENDENCY_KIND_WRITTEN_CONTENT ->
-                    files.digestContent(path);
+            case DEPENDENCY_KIND_CONTENT -> files.digestContent(path);
             default -> throw new IOException("kind=" + kind + " is unknown");
         };
     }

@@ -10,7 +10,6 @@ import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_PERMIS
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_SIZE;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_VARIABLE;
 import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_WRITE_TARGET;
-import static io.spotline.protocol.message.DependencyKind.DEPENDENCY_KIND_WRITTEN_CONTENT;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.spotline.execution.external.Dependencies;
@@ -43,9 +42,9 @@ final class AccessRecorder {
     private static final Path ROOT = Path.of("/");
     private static final Path PROC = Path.of("/proc");
 
-    /** Many tasks can overwrite one log, and no later stage reads it. */
-    private static final Pattern LOG_PATH =
-            Pattern.compile(".*(/logs?/.*|\\.(log|err|stderr))", Pattern.DOTALL);
+    /** Logs, locks, and the hidden caches and settings of programs. No later stage needs them. */
+    private static final Pattern AUXILIARY_PATH =
+            Pattern.compile(".*(/logs?(/.*)?|/\\..*|\\.(log|err|stderr|lock))", Pattern.DOTALL);
 
     /** A shell examines the directories that these name. */
     private static final List<String> DIRECTORY_VARIABLES = List.of("PWD", "OLDPWD");
@@ -85,7 +84,9 @@ final class AccessRecorder {
      */
     private final Map<Path, FileStatus> statusesByExaminedEntry = new HashMap<>();
 
+    /** What the command has created or overwritten, and a later stage can read. */
     private final Set<Path> writtenFiles = new HashSet<>();
+
     private final TimeUses timeUses = new TimeUses();
     private final Set<Path> recordedDirectories = new HashSet<>();
     private final Map<Path, FileStatus> statusesByRecordedEntry = new HashMap<>();
@@ -304,7 +305,7 @@ final class AccessRecorder {
         }
         return hasSucceeded -> {
             if (hasSucceeded) {
-                scope.addOwnPath(file);
+                addWrittenFile(file);
             } else {
                 recordFailedWrite(file);
             }
@@ -340,7 +341,8 @@ final class AccessRecorder {
     private void addWrittenFile(Path file) {
         version++;
         scope.addOwnPath(file);
-        if (!LOG_PATH.matcher(file.toString()).matches()) {
+        if (!AUXILIARY_PATH.matcher(file.toString()).matches()
+                && !scope.isInTemporaryDirectory(file)) {
             writtenFiles.add(file);
         }
     }
@@ -510,13 +512,7 @@ final class AccessRecorder {
                             DEPENDENCY_KIND_LINK_COUNT,
                             DEPENDENCY_KIND_MODIFICATION_TIME);
                 });
-        for (Path file : finishedFiles) {
-            if (Files.isRegularFile(file, NOFOLLOW_LINKS)) {
-                digester.addCurrentDigest(
-                        result,
-                        new DependencyKey(DEPENDENCY_KIND_WRITTEN_CONTENT, file.toString()));
-            }
-        }
+        finishedFiles.forEach(file -> addRemainingFile(result, file));
         readStatuses.forEach(
                 (file, status) -> addFile(result, file, status, DEPENDENCY_KIND_CONTENT));
         digester.addEnvironment(result);
@@ -548,6 +544,20 @@ final class AccessRecorder {
         // This comes last, so that it notices a file that has appeared before its hash was added.
         keys.forEach(key -> digester.addCurrentDigest(dependencies, key));
         result.addDependencies(dependencies, key -> !hashedKeys.contains(key));
+    }
+
+    /**
+     * A reused stage writes nothing, so it is valid only while its files are as it has left them.
+     */
+    private void addRemainingFile(Dependencies result, Path file) {
+        if (Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+            digester.addCurrentDigest(
+                    result, new DependencyKey(DEPENDENCY_KIND_CONTENT, file.toString()));
+        } else if (Files.exists(file, NOFOLLOW_LINKS)) {
+            result.markUnproven(
+                    "its command has created %s, which a reused stage would not create again"
+                            .formatted(file));
+        }
     }
 
     private Map<Path, FileStatus> selectTimedStatuses() {
