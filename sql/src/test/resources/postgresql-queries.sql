@@ -55,3 +55,21 @@ SELECT DISTINCT grouping(i) FROM t GROUP BY ROLLUP (i) ORDER BY grouping(i)
 SELECT CASE WHEN id IN (SELECT id FROM cohort) THEN 'case' ELSE 'control' END, sum(i) FROM t GROUP BY CASE WHEN id IN (SELECT id FROM cohort) THEN 'case' ELSE 'control' END
 SELECT id IN (SELECT id FROM cohort), count(*) FILTER (WHERE id IN (SELECT id FROM cohort)) FROM t GROUP BY id IN (SELECT id FROM cohort) HAVING id IN (SELECT id FROM cohort)
 SELECT (SELECT min(id) FROM t u WHERE u.i = t.i) + 1, grouping(p), count(*) FROM t GROUP BY GROUPING SETS (((SELECT min(id) FROM t u WHERE u.i = t.i), p), ((SELECT min(id) FROM t u WHERE u.i = t.i)))
+-- Guards
+SELECT CASE WHEN i <> 0 THEN (SELECT sum(u.id / t.i) FROM t u WHERE u.i = t.i) END FROM t
+SELECT CASE WHEN i = 0 THEN 0 WHEN p THEN (SELECT max(u.id / u.i) FROM t u WHERE u.id = t.id) ELSE (SELECT 7 / t.i) END FROM t
+SELECT CASE WHEN i = 0 THEN false ELSE EXISTS (SELECT 1 FROM t u WHERE u.id / t.i > 0) END FROM t
+SELECT CASE WHEN i <> 0 THEN 0 IN (SELECT u.id / t.i FROM t u) END FROM t
+SELECT coalesce(nullif(i, 7), (SELECT max(u.id / t.i) FROM t u)) FROM t
+SELECT CASE WHEN EXISTS (SELECT 1 FROM t u WHERE u.id = abs(t.i)) THEN (SELECT max(u.id / t.i) FROM t u) END FROM t
+SELECT CASE WHEN count(*) > 1 THEN (SELECT max(u.id / t.i) FROM t u) END, CASE WHEN i = 7 THEN sum((SELECT max(9 / u.id) FROM t u WHERE u.id = t.id)) END FROM t GROUP BY i
+SELECT (SELECT max(u.id / u.i) FROM t u WHERE u.id = t.id) FROM t WHERE i <> 0
+SELECT (SELECT max(u.id / u.i) FROM t u WHERE u.id = t.id) FROM t WHERE id IN (SELECT id FROM cohort)
+SELECT i FROM (SELECT i FROM t EXCEPT SELECT 0) covered WHERE 10 / i > 0
+-- Sizes
+SELECT repeat('ACGT', 5000 * id) ~ '^(A|C|G|T)+$', length(regexp_replace(repeat('ACGT', 5000), '(A|C|G|T)+', 'x', 'g')) FROM t
+SELECT greatest(i + 1, i + 2, i + 3, i + 4, i + 5, i + 6, i + 7, i + 8, i + 9, i + 10, i + 11, i + 12, i + 13, i + 14, i + 15, i + 16, i + 17, i + 18, i + 19, i + 20, i + 21, i + 22, i + 23, i + 24, i + 25, i + 26, i + 27, i + 28, i + 29, i + 30, i + 31, i + 32, i + 33, i + 34, i + 35, i + 36, i + 37, i + 38, i + 39, i + 40, i + 41, i + 42, i + 43, i + 44, i + 45, i + 46, i + 47, n), least(d, NULL, ts), greatest(s, NULL, 'b') FROM t
+WITH s0 AS (SELECT id AS x FROM t), s1 AS (SELECT CASE WHEN x > 0 THEN x - 1 WHEN x < 0 THEN x + 1 ELSE x END AS x FROM s0), s2 AS (SELECT CASE WHEN x > 1 THEN x - 1 WHEN x < 0 THEN x + 1 ELSE x END AS x FROM s1), s3 AS (SELECT CASE WHEN x > 2 THEN x - 1 WHEN x < 0 THEN x + 1 ELSE x END AS x FROM s2), s4 AS (SELECT CASE WHEN x > 3 THEN x - 1 WHEN x < 0 THEN x + 1 ELSE x END AS x FROM s3), s5 AS (SELECT CASE WHEN x > 4 THEN x - 1 WHEN x < 0 THEN x + 1 ELSE x END AS x FROM s4), s6 AS (SELECT CASE WHEN x > 5 THEN x - 1 WHEN x < 0 THEN x + 1 ELSE x END AS x FROM s5) SELECT count(*) FROM s6 WHERE x > 1
+-- WHERE without FROM
+SELECT 'no calls', 1 IS DISTINCT FROM 2, (SELECT 1 AS from WHERE false) WHERE NOT EXISTS (SELECT 1 FROM t WHERE id < 0)
+SELECT count(*) FILTER (WHERE true) WHERE false UNION ALL SELECT (SELECT id WHERE p) FROM t WHERE id < 3

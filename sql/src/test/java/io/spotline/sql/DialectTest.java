@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DialectTest {
     private static QueryChecker checker;
@@ -121,6 +122,7 @@ class DialectTest {
                     SELECT id, group FROM t1 => write "group"
                     SELECT E'\\377' => 8: the escapes of
                     CREATE VIEW v AS SELECT * FROM t1; CREATE OR REPLACE VIEW t1 AS SELECT * FROM v; SELECT * FROM v => the view "v" refers to itself
+                    COPY (SELECT 1) TO 'a.csv.gz' => write TO 'name' (FORMAT
                     SELECT 0x10 => 8: 0x
                     SELECT 1_000 => 8: 1_
                     SELECT * FROM t1 TABLESAMPLE BERNOULLI(10) => TABLESAMPLE is unsupported
@@ -271,6 +273,15 @@ class DialectTest {
         try (LoadedJob job = checker.loadJob(checker.compileScript(query, Map.of()))) {
             assertThat(job.getStageGraph().getStagesCount()).isGreaterThan(600);
         }
+    }
+
+    @Test
+    @ExpectedToFail("A subquery in FROM is computed for the rows before WHERE.")
+    void evaluatesALateralSubqueryOnlyForTheRowsThatWhereKeeps() throws Exception {
+        assertThat(
+                        checker.queryLines(
+                                "SELECT y FROM (VALUES (0), (1)) v(x), LATERAL (SELECT max(i / x) AS y FROM generate_series(1, 2) i) WHERE x > 0"))
+                .containsExactly("[2]");
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The table functions and COPY. */
 class FileTablesTest {
@@ -172,6 +173,33 @@ class FileTablesTest {
                                         "SELECT clock FROM read_parquet('ROOT/a.parquet')"))
                 .hasMessageStartingWith("line 2, column 1: ")
                 .hasMessageContaining("TIME is unsupported");
+    }
+
+    @Test
+    void readsOnlyTheUsedColumnsOfASharedView() throws Exception {
+        checker.createTable(
+                "visits",
+                "SELECT range AS id, range + 1 AS next_id, TIME '10:00' AS clock FROM range(3)");
+        assertThat(
+                        checker.queryLines(
+                                """
+        WITH first_rows AS (SELECT * FROM visits LIMIT 9), ranked AS (SELECT *, rank() OVER (ORDER BY id) FROM first_rows)
+        SELECT count(*) FROM ranked a JOIN ranked b ON a.next_id = b.id, first_rows"""))
+                .containsExactly("[6]");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "The product has the type DECIMAL(38, 36), and Parquet files get at most 38 digits.")
+    void copiesAProductOfWideDecimals() throws Exception {
+        checker.runScript(
+                checker.compileScript(
+                        "COPY (SELECT 12.5::DECIMAL(38, 18) * 10::DECIMAL(38, 18)) TO 'a'",
+                        Map.of()),
+                QueryChecker.DEFAULT_OPTIONS,
+                directory.resolve("out"));
+        assertThat(checker.queryLines("SELECT column1 = 125 FROM read_parquet('ROOT/out/a')"))
+                .containsExactly("[true]");
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A conversion of text is exact or fails, and so is the match of a name. */
 class TextTablesTest {
@@ -153,6 +154,17 @@ class TextTablesTest {
                 .hasMessageContaining("X is Integer in one header and String in another");
     }
 
+    /** A record has the columns of all samples. */
+    @Test
+    void carriesOnlyTheTextOfAVcfStruct() throws Exception {
+        writeVcf("a", "##INFO=<ID=X,Number=1,Type=Integer>", "X=1");
+        String query =
+                "SELECT info.X, genotype.GT FROM read_vcf('ROOT/a.vcf', genotypes => true) ORDER BY 1, 2 LIMIT 5";
+        assertThat(checker.queryLines(query)).containsExactly("[1,\"0/1\"]");
+        assertThat(checker.compileScript(query, Map.of()).explainPlans())
+                .doesNotContain("record AS");
+    }
+
     @Test
     void givesNullGenotypesToRowsWithoutAMatch() throws Exception {
         writeVcf("a", "##source=test", ".");
@@ -175,15 +187,24 @@ class TextTablesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            "COPY writes a lone null as an empty quoted field, because readers skip blank lines.")
+    void readsBackAnEmptyTextInAnOnlyColumn() throws Exception {
+        copyEmptyText();
+        assertThat(checker.queryLines("SELECT * FROM read_csv('ROOT/out/a', header => true)"))
+                .containsExactly("[\"a\"]", "[\"\"]", "[null]");
+    }
+
+    private void copyEmptyText() throws Exception {
+        checker.runScript(
+                checker.compileScript("COPY (VALUES ('a'), (''), (NULL)) TO 'a.csv'", Map.of()),
+                QueryChecker.DEFAULT_OPTIONS,
+                directory.resolve("out"));
+    }
+
+    @Test
     void failsToWriteAnEmptyTextThatWouldBeReadAsNull() {
-        assertThatThrownBy(
-                        () ->
-                                checker.runScript(
-                                        checker.compileScript(
-                                                "COPY (VALUES ('a'), (''), (NULL)) TO 'a.csv'",
-                                                Map.of()),
-                                        QueryChecker.DEFAULT_OPTIONS,
-                                        directory.resolve("out")))
+        assertThatThrownBy(this::copyEmptyText)
                 .hasMessageContaining("cannot distinguish an empty text from null");
     }
 

@@ -3,6 +3,7 @@ package io.spotline.sql.bind;
 import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
+import io.spotline.sql.plan.Failures;
 import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Operation;
 import io.spotline.sql.plan.Operator;
@@ -46,20 +47,39 @@ final class Decorrelator {
     private final Plan domainSource;
     private final Set<Column> correlated;
     private final Map<Object, Result> resultsBySharedId = new HashMap<>();
+    private final boolean needsExactDomain;
     private boolean usesDomain;
 
-    /** {@code base} has a superset of the rows of {@code left}, and perhaps fewer columns. */
-    private Decorrelator(Plan left, Plan base, Plan right) {
+    /**
+     * The rows whose values a subquery is computed for.
+     *
+     * @param base a superset of the left rows, perhaps with fewer columns
+     * @param rows the left rows, perhaps with fewer columns
+     * @param guard true for those of them that use the subquery's result
+     */
+    record Demand(Plan base, Plan rows, Expression guard) {}
+
+    private Decorrelator(Plan left, Demand demand, Plan right) {
         correlated = right.findFreeColumns();
         correlated.retainAll(left.getColumns());
         this.left = correlated.isEmpty() ? left : Sharing.shareIfOrderSensitive(left);
+        // A call that may fail must see no other values than those of the rows that need it.
+        needsExactDomain = !correlated.isEmpty() && Failures.mayFail(right);
+        Expression guard =
+                needsExactDomain && left.getColumns().containsAll(demand.guard.findColumns())
+                        ? demand.guard
+                        : Literal.TRUE;
+        Plan base = needsExactDomain ? demand.rows : demand.base;
         boolean hasBase =
-                !(this.left instanceof Plan.Shared) && base.getColumns().containsAll(correlated);
-        domainSource = hasBase ? base : this.left;
+                !(this.left instanceof Plan.Shared)
+                        && base.getColumns().containsAll(correlated)
+                        && base.getColumns().containsAll(guard.findColumns());
+        domainSource = (hasBase ? base : this.left).addFilter(List.of(guard));
     }
 
     static Plan joinLateral(JoinKind kind, Plan left, Plan right, Expression condition) {
-        Decorrelator decorrelator = new Decorrelator(left, left, right);
+        Decorrelator decorrelator =
+                new Decorrelator(left, new Demand(left, left, Literal.TRUE), right);
         Optional<Plan> fused =
                 kind == JoinKind.INNER && !decorrelator.correlated.isEmpty()
                         ? decorrelator.fuseSingleRow(right)
@@ -72,14 +92,14 @@ final class Decorrelator {
     }
 
     /** Adds the folds of {@code aggregate}, which has no keys. They are null for no rows. */
-    static Plan joinAggregate(Plan left, Plan base, Plan.Aggregate aggregate) {
-        Decorrelator decorrelator = new Decorrelator(left, base, aggregate);
+    static Plan joinAggregate(Plan left, Demand demand, Plan.Aggregate aggregate) {
+        Decorrelator decorrelator = new Decorrelator(left, demand, aggregate);
         return decorrelator.createJoin(
                 JoinKind.LEFT, aggregate, decorrelator::pushBelow, Literal.TRUE, null);
     }
 
     /** Adds {@code mark}, which tells whether {@code subquery} has a row. */
-    static Plan joinExists(Plan left, Plan base, Plan subquery, Column mark) {
+    static Plan joinExists(Plan left, Demand demand, Plan subquery, Column mark) {
         // The topmost filters become the join's condition, which needs no domain.
         Expression condition = Literal.TRUE;
         Plan right = subquery;
@@ -97,7 +117,12 @@ final class Decorrelator {
             }
             right = right.getInputs().getFirst();
         }
-        Decorrelator decorrelator = new Decorrelator(left, base, right);
+        if (!demand.guard.equals(Literal.TRUE) && Failures.mayFail(condition)) {
+            // Only the domain applies the guard.
+            right = subquery;
+            condition = Literal.TRUE;
+        }
+        Decorrelator decorrelator = new Decorrelator(left, demand, right);
         return decorrelator.createJoin(
                 JoinKind.MARK, right, decorrelator::pushDomain, condition, mark);
     }
@@ -234,7 +259,7 @@ final class Decorrelator {
 
     /** If a filter equates each correlated column with its input's values, those are the domain. */
     private Optional<Result> replaceDomain(Plan.Filter filter) {
-        if (isCorrelated(filter.input())) {
+        if (needsExactDomain || isCorrelated(filter.input())) {
             return Optional.empty();
         }
         Map<Column, Expression> values = new LinkedHashMap<>();

@@ -16,6 +16,7 @@ import io.spotline.sql.plan.Expression;
 import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Operation;
 import io.spotline.sql.plan.Operator;
+import io.spotline.sql.plan.Plan;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SortKey;
 import io.spotline.sql.plan.SqlType.Scalar;
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  * @param aggregation null where aggregates are not allowed
  * @param windows the definitions of the WINDOW clause; null where window functions are not allowed
  * @param aliases the items of the SELECT list, for names that no scope has
+ * @param guards the conditions under which the enclosing conditional expressions evaluate this one
  */
 record ExpressionBinder(
         Context context,
@@ -58,18 +60,47 @@ record ExpressionBinder(
         QueryBlock block,
         @Nullable Aggregation aggregation,
         @Nullable List<SqlNode> windows,
-        List<Field> aliases) {
+        List<Field> aliases,
+        List<Expression> guards) {
     ExpressionBinder(Context context, Scope scope, QueryBlock block) {
-        this(context, scope, block, null, null, List.of());
+        this(context, scope, block, null, null, List.of(), List.of());
     }
 
     ExpressionBinder withFunctions(
             @Nullable Aggregation newAggregation, @Nullable List<SqlNode> newWindows) {
-        return new ExpressionBinder(context, scope, block, newAggregation, newWindows, aliases);
+        return new ExpressionBinder(
+                context, scope, block, newAggregation, newWindows, aliases, List.of());
     }
 
     ExpressionBinder withAliases(List<Field> newAliases) {
-        return new ExpressionBinder(context, scope, block, aggregation, windows, newAliases);
+        return new ExpressionBinder(
+                context, scope, block, aggregation, windows, newAliases, guards);
+    }
+
+    /** Returns the binder of what is evaluated only if {@code condition} is true. */
+    private ExpressionBinder addGuard(Expression condition) {
+        return new ExpressionBinder(
+                context,
+                scope,
+                block,
+                aggregation,
+                windows,
+                aliases,
+                Plan.concatLists(guards, List.of(condition)));
+    }
+
+    /** Joins the guards by CASE, which keeps the order of their evaluation. */
+    Expression createGuard() {
+        List<Expression> operands = new ArrayList<>();
+        guards.forEach(
+                guard ->
+                        operands.addAll(
+                                List.of(
+                                        Operation.createNot(
+                                                Operation.createCoalesce(guard, Literal.FALSE)),
+                                        Literal.FALSE)));
+        operands.add(Literal.TRUE);
+        return Operation.createCase(operands.toArray(Expression[]::new));
     }
 
     static String getFunctionName(SqlCall call) {
@@ -349,7 +380,20 @@ record ExpressionBinder(
                 || !(call.getOperator() instanceof SqlFunction || name.equals("<<"))) {
             throw context.createUnsupportedError(call);
         }
-        return ScalarFunctions.createCall(name, bindExpressions(call.getOperandList()));
+        List<Expression> arguments = new ArrayList<>();
+        ExpressionBinder remaining = this;
+        for (SqlNode operand : call.getOperandList()) {
+            arguments.add(remaining.bindExpression(operand));
+            if (name.equals("coalesce") || name.equals("ifnull")) {
+                remaining = remaining.addGuard(Operation.createIsNull(arguments.getLast()));
+            } else if (name.equals("if")) {
+                Expression isTrue =
+                        Operation.createCoalesce(
+                                Casts.coerceValue(arguments.getFirst(), BOOLEAN), Literal.FALSE);
+                remaining = addGuard(negateIf(arguments.size() > 1, isTrue));
+            }
+        }
+        return ScalarFunctions.createCall(name, arguments);
     }
 
     /** Walks a chain of thousands of terms without recursion. */
@@ -398,12 +442,26 @@ record ExpressionBinder(
     }
 
     private Expression bindCase(SqlCase node) {
-        List<Expression> values = bindExpressions(node.getThenOperands());
-        values.add(bindExpression(requireNonNull(node.getElseOperand())));
+        List<Expression> conditions = new ArrayList<>();
+        List<Expression> values = new ArrayList<>();
+        ExpressionBinder remaining = this;
+        for (SqlNode when : node.getWhenOperands()) {
+            Expression condition = remaining.bindFilter(when);
+            values.add(
+                    remaining
+                            .addGuard(condition)
+                            .bindExpression(node.getThenOperands().get(conditions.size())));
+            conditions.add(condition);
+            remaining =
+                    remaining.addGuard(
+                            Operation.createNot(
+                                    Operation.createCoalesce(condition, Literal.FALSE)));
+        }
+        values.add(remaining.bindExpression(requireNonNull(node.getElseOperand())));
         List<Expression> operands = new ArrayList<>();
         for (Expression value : Casts.unifyTypes(values)) {
-            if (operands.size() / 2 < node.getWhenOperands().size()) {
-                operands.add(bindFilter(node.getWhenOperands().get(operands.size() / 2)));
+            if (operands.size() / 2 < conditions.size()) {
+                operands.add(conditions.get(operands.size() / 2));
             }
             operands.add(value);
         }

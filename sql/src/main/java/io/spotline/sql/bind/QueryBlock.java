@@ -2,6 +2,7 @@ package io.spotline.sql.bind;
 
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
+import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Operation;
 import io.spotline.sql.plan.Plan;
 import io.spotline.sql.plan.SortKey;
@@ -26,8 +27,9 @@ final class QueryBlock {
     /**
      * @param plan a window over a placeholder, an aggregate without keys, or with a {@code mark}
      *     the subquery of EXISTS
+     * @param guard true for the rows that use a subquery's result
      */
-    private record Pending(SqlNode node, Plan plan, @Nullable Column mark) {}
+    private record Pending(SqlNode node, Plan plan, @Nullable Column mark, Expression guard) {}
 
     private final Context context;
     private final Map<Column, Pending> pendingByColumn = new LinkedHashMap<>();
@@ -35,11 +37,14 @@ final class QueryBlock {
     private Plan plan;
     // The plan before the pending columns of the current clause.
     private Plan base;
+    // The plan after the last filter.
+    private Plan filtered;
 
     QueryBlock(Context context, Plan plan) {
         this.context = context;
         this.plan = plan;
         this.base = plan;
+        this.filtered = plan;
     }
 
     Plan getPlan() {
@@ -49,16 +54,17 @@ final class QueryBlock {
     void setPlan(Plan newPlan) {
         plan = newPlan;
         base = newPlan;
+        filtered = newPlan;
     }
 
-    Column addExists(SqlNode node, Plan subquery) {
+    Column addExists(SqlNode node, Plan subquery, Expression guard) {
         Column mark = new Column("exists", SqlType.Scalar.BOOLEAN);
-        pendingByColumn.put(mark, new Pending(node, subquery, mark));
+        pendingByColumn.put(mark, new Pending(node, subquery, mark, guard));
         return mark;
     }
 
-    void addAggregate(SqlNode node, Plan.Aggregate subquery) {
-        Pending pending = new Pending(node, subquery, null);
+    void addAggregate(SqlNode node, Plan.Aggregate subquery, Expression guard) {
+        Pending pending = new Pending(node, subquery, null, guard);
         subquery.getColumns().forEach(column -> pendingByColumn.put(column, pending));
     }
 
@@ -81,7 +87,10 @@ final class QueryBlock {
         pendingByColumn.put(
                 call.column(),
                 new Pending(
-                        node, new Plan.Window(placeholder, partition, order, List.of(call)), null));
+                        node,
+                        new Plan.Window(placeholder, partition, order, List.of(call)),
+                        null,
+                        Literal.TRUE));
         return call.column();
     }
 
@@ -114,7 +123,8 @@ final class QueryBlock {
                         new Pending(
                                 pending.node,
                                 pending.plan.mapAllExpressions(function),
-                                pending.mark));
+                                pending.mark,
+                                function.apply(pending.guard)));
     }
 
     /** Applies the conditions without pending columns first, which shrinks the domains. */
@@ -129,6 +139,7 @@ final class QueryBlock {
         for (Expression conjunct : later) {
             attachPending(List.of(conjunct));
             plan = plan.addFilter(List.of(conjunct));
+            filtered = plan;
         }
     }
 
@@ -146,11 +157,12 @@ final class QueryBlock {
     }
 
     private Plan joinPending(Pending pending) {
+        Decorrelator.Demand demand = new Decorrelator.Demand(base, filtered, pending.guard);
         if (pending.mark != null) {
-            return Decorrelator.joinExists(plan, base, pending.plan, pending.mark);
+            return Decorrelator.joinExists(plan, demand, pending.plan, pending.mark);
         } else if (pending.plan instanceof Plan.Aggregate aggregate) {
             aggregate.getColumns().forEach(pendingByColumn::remove);
-            return Decorrelator.joinAggregate(plan, base, aggregate);
+            return Decorrelator.joinAggregate(plan, demand, aggregate);
         }
         // One shuffle serves all functions of a window whose arguments are available.
         Plan.Window window = (Plan.Window) pending.plan;

@@ -9,7 +9,6 @@ import io.spotline.sql.plan.Plan;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.Sharing;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -47,15 +46,15 @@ record Relation(Plan plan, List<Field> fields) {
             boolean isDeferred =
                     field.value().hasOperator(Operator.STRUCT)
                             && plan.getColumns().containsAll(field.value().findColumns());
-            Map<Expression, Expression> columns = new HashMap<>();
-            for (Expression value :
-                    isDeferred
-                            ? List.<Expression>copyOf(field.value().findColumns())
-                            : List.of(field.value())) {
-                assignments.add(createAssignment(name, value));
-                columns.put(value, assignments.getLast().column());
-            }
-            projected.add(new Field(tableName, name, field.value().substitute(columns), false));
+            // All fields of a struct are functions of its first operand, the text.
+            Expression value = isDeferred ? field.value().operands().getFirst() : field.value();
+            assignments.add(createAssignment(name, value));
+            projected.add(
+                    new Field(
+                            tableName,
+                            name,
+                            field.value().substitute(Map.of(value, assignments.getLast().column())),
+                            false));
         }
         return new Relation(new Plan.Project(plan, assignments), projected);
     }

@@ -140,6 +140,11 @@ public final class ScriptBinder {
 
     private static Output.Format bindFormat(Statement.Copy copy) {
         Map<String, String> options = new HashMap<>(copy.options());
+        if (!options.containsKey("format")
+                && copy.outputName().matches("(?is).*\\.(csv|tsv|json)\\.\\w+")) {
+            throw new QueryException(
+                    "the output name has two extensions; write TO 'name' (FORMAT csv, COMPRESSION gzip) or the like");
+        }
         String extension = copy.outputName().replaceFirst(".*\\.(csv|tsv|json)$|.+", "$1");
         String name =
                 takeOption(options, "format", extension.isEmpty() ? "parquet" : extension)

@@ -22,7 +22,7 @@ import org.apache.calcite.sql.SqlNode;
 /** Binds a subquery inside an expression, as pending columns of the enclosing block. */
 record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
     Expression bindExists() {
-        return outer.block().addExists(query, bindQuery().plan());
+        return addExists(bindQuery().plan());
     }
 
     Expression bindScalar() {
@@ -38,7 +38,7 @@ record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
             plan = project.input();
         }
         if (plan instanceof Plan.Aggregate aggregate && aggregate.keys().isEmpty()) {
-            outer.block().addAggregate(query, aggregate);
+            addAggregate(aggregate);
             return value;
         }
         return aggregateRows(
@@ -66,8 +66,7 @@ record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
             return aggregateRows(
                     relation.plan(), functions -> aggregateComparison(functions, comparison));
         }
-        Expression hasMatch =
-                outer.block().addExists(query, relation.plan().addFilter(List.of(comparison)));
+        Expression hasMatch = addExists(relation.plan().addFilter(List.of(comparison)));
         if (!distinguishesNull) {
             return hasMatch;
         }
@@ -93,7 +92,7 @@ record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
                     Operation.createIsNull(
                             ExpressionBinder.compareRows(
                                     operator, row, Field.listValues(again.fields())));
-            mayMatch = outer.block().addExists(query, again.plan().addFilter(List.of(isUnknown)));
+            mayMatch = addExists(again.plan().addFilter(List.of(isUnknown)));
         }
         return combineMatches(hasMatch, mayMatch);
     }
@@ -118,6 +117,14 @@ record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
                         Operation.createAnd(List.of(mayMatch, Literal.createNull(BOOLEAN)))));
     }
 
+    private Expression addExists(Plan subquery) {
+        return outer.block().addExists(query, subquery, outer.createGuard());
+    }
+
+    private void addAggregate(Plan.Aggregate subquery) {
+        outer.block().addAggregate(query, subquery, outer.createGuard());
+    }
+
     private Relation bindQuery() {
         return new QueryBinder(outer.context(), outer.scope()).bindQuery(query);
     }
@@ -126,7 +133,7 @@ record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
             Plan rows, Function<AggregateFunctions, Expression> createResult) {
         List<Fold> folds = new ArrayList<>();
         Expression result = createResult.apply(AggregateFunctions.collectInto(folds));
-        outer.block().addAggregate(query, new Plan.Aggregate(rows, List.of(), folds));
+        addAggregate(new Plan.Aggregate(rows, List.of(), folds));
         return result;
     }
 }

@@ -508,10 +508,18 @@ public final class ScalarFunctions {
     private static Expression selectExtreme(String methodName, List<Expression> values) {
         if (values.size() == 1) {
             return values.getFirst();
+        } else if (values.size() > 2) {
+            // The expression for a pair has each value twice.
+            SqlType type = Comparisons.requireSortable(values.getFirst()).type();
+            return Casts.fromExternal(
+                    Call.create(
+                            Lists.class,
+                            methodName,
+                            type.toExternal(),
+                            ListFunctions.createList(values)));
         }
-        Expression left = selectExtreme(methodName, values.subList(0, values.size() / 2));
-        Expression right =
-                selectExtreme(methodName, values.subList(values.size() / 2, values.size()));
+        Expression left = values.getFirst();
+        Expression right = values.getLast();
         Expression selected =
                 Call.create(
                         Aggregates.class,

@@ -2,26 +2,79 @@ package io.spotline.sql.optimize;
 
 import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Column;
+import io.spotline.sql.plan.Output;
 import io.spotline.sql.plan.Plan;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** Removes the columns and operators that nothing uses. */
 final class ColumnPruner {
-    private ColumnPruner() {}
+    private final BiFunction<Plan.Shared, Set<Column>, Plan> narrowShared;
+
+    private ColumnPruner(BiFunction<Plan.Shared, Set<Column>, Plan> narrowShared) {
+        this.narrowShared = narrowShared;
+    }
 
     /** The result has those of the {@code required} columns that {@code plan} has, and others. */
     static Plan pruneColumns(Plan plan, Set<Column> required) {
-        Plan pruned = removeOutputs(plan, required);
-        if (isRedundant(pruned, required)) {
-            return pruneColumns(pruned.getInputs().getFirst(), required);
-        }
-        Set<Column> used = pruned.findInputColumns(required);
-        return mergeProjections(pruned.mapInputs(input -> pruneColumns(input, used)));
+        return new ColumnPruner((shared, _) -> shared).prunePlan(plan, required);
     }
 
-    private static Plan removeOutputs(Plan plan, Set<Column> required) {
+    /** Leaves each shared plan the columns that any of its uses needs. */
+    static List<Output> pruneSharedColumns(List<Output> outputs) {
+        Set<List<Object>> uses = new HashSet<>();
+        ColumnPruner pruner =
+                new ColumnPruner(
+                        (shared, required) -> {
+                            shared.columns().stream()
+                                    .filter(required::contains)
+                                    .forEach(column -> uses.add(List.of(shared.id(), column)));
+                            uses.add(List.of(shared.id()));
+                            return new Plan.Shared(
+                                    shared.id(),
+                                    shared.input(),
+                                    shared.columns().stream()
+                                            .filter(
+                                                    column ->
+                                                            uses.contains(
+                                                                    List.of(shared.id(), column)))
+                                            .toList());
+                        });
+        // A later use can need more columns, and then so can the shared plans below it.
+        while (true) {
+            int useCount = uses.size();
+            List<Output> pruned =
+                    outputs.stream()
+                            .map(
+                                    output ->
+                                            output.withPlan(
+                                                    output.locateErrors(
+                                                            () ->
+                                                                    pruner.prunePlan(
+                                                                            output.plan(),
+                                                                            Set.copyOf(
+                                                                                    output
+                                                                                            .columns())))))
+                            .toList();
+            if (uses.size() == useCount) {
+                return uses.isEmpty() ? outputs : pruned;
+            }
+        }
+    }
+
+    private Plan prunePlan(Plan plan, Set<Column> required) {
+        Plan pruned = removeOutputs(plan, required);
+        if (isRedundant(pruned, required)) {
+            return prunePlan(pruned.getInputs().getFirst(), required);
+        }
+        Set<Column> used = pruned.findInputColumns(required);
+        return mergeProjections(pruned.mapInputs(input -> prunePlan(input, used)));
+    }
+
+    private Plan removeOutputs(Plan plan, Set<Column> required) {
         List<Column> columns = plan.getColumns();
         int[] indexes =
                 IntStream.range(0, columns.size())
@@ -63,6 +116,7 @@ final class ColumnPruner {
                             window.calls().stream()
                                     .filter(call -> required.contains(call.column()))
                                     .toList());
+            case Plan.Shared shared -> narrowShared.apply(shared, required);
             default -> plan;
         };
     }

@@ -3,6 +3,7 @@ package io.spotline.sql.optimize;
 import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
+import io.spotline.sql.plan.Failures;
 import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Nullability;
 import io.spotline.sql.plan.Operation;
@@ -19,6 +20,9 @@ import java.util.Set;
 
 /** Moves conditions toward the scans, and narrows the kinds of the joins that they pass. */
 final class FilterPushdown {
+    // Each use of a column gets a copy of its value, so a condition could grow exponentially.
+    private static final int MAX_ADDED_NODE_COUNT = 200;
+
     private FilterPushdown() {}
 
     /** Returns the rows of {@code plan} that meet {@code conditions}. Inner ones stay first. */
@@ -58,13 +62,36 @@ final class FilterPushdown {
         };
     }
 
-    /** Pushes the conditions that use only the columns of {@code assignments}. */
+    /**
+     * Pushes the conditions that use only the columns of {@code assignments}, unless one would grow
+     * too much, or may fail and would pass an earlier one.
+     */
     private static Plan pushThrough(
             Plan plan, List<Expression> conditions, List<Assignment> assignments) {
         Map<Column, Expression> values = Assignment.indexValues(assignments);
-        List<Expression> remaining = new ArrayList<>(conditions);
-        List<Expression> pushed = substituteAll(takeConditions(remaining, values.keySet()), values);
+        List<Expression> remaining = new ArrayList<>();
+        List<Expression> movable = new ArrayList<>();
+        for (Expression condition : conditions) {
+            boolean isMovable =
+                    values.keySet().containsAll(condition.findColumns())
+                            && (remaining.isEmpty() || !Failures.mayFail(condition))
+                            && countNodes(condition, values)
+                                    <= countNodes(condition, Map.of()) + MAX_ADDED_NODE_COUNT;
+            (isMovable ? movable : remaining).add(condition);
+        }
+        List<Expression> pushed = substituteAll(movable, values);
         return plan.mapInputs(input -> pushFilters(input, pushed)).addFilter(remaining);
+    }
+
+    /** Returns the size that {@code expression} has with the {@code values} of its columns. */
+    private static long countNodes(Expression expression, Map<Column, Expression> values) {
+        Expression value = expression instanceof Column column ? values.get(column) : null;
+        return value != null
+                ? countNodes(value, Map.of())
+                : 1
+                        + expression.operands().stream()
+                                .mapToLong(operand -> countNodes(operand, values))
+                                .sum();
     }
 
     private static Plan.Union.Branch pushIntoBranch(

@@ -13,7 +13,7 @@ public final class Optimizer {
 
     public static List<Output> optimizeOutputs(List<Output> outputs) {
         List<Output> rewritten =
-                Sharing.inlineSingleUses(outputs).stream()
+                ColumnPruner.pruneSharedColumns(Sharing.inlineSingleUses(outputs)).stream()
                         .map(output -> output.locateErrors(() -> rewriteOutput(output)))
                         .toList();
         CommonSubplans subplans = new CommonSubplans();

@@ -4,6 +4,7 @@ import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SqlType.Decimal;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -32,6 +33,7 @@ import org.apache.calcite.sql.validate.SqlConformanceEnum;
  *       + b::int};
  *   <li>{@code INTERVAL '1 day'}, {@code DATE $day}, {@code 100.} and {@code 1e5} as casts;
  *   <li>{@code ISNULL} and {@code NOTNULL} with {@code IS};
+ *   <li>{@code WHERE} without {@code FROM} with a table of one row;
  *   <li>the names that are {@link Keywords} in quotes;
  *   <li>{@code &} as {@code <<}, which has its precedence below {@code +};
  *   <li>{@code $name} as {@code ?}.
@@ -183,6 +185,7 @@ public final class Script {
         StringBuilder query = new StringBuilder("\n".repeat(lineCount));
         int startOffset = peekToken().offset();
         int castDepth = -1;
+        Set<Integer> depthsWithoutFrom = new HashSet<>();
         for (int depth = 0;
                 !peekToken().matchesText(";")
                         && !(isParenthesized && depth == 0 && peekToken().matchesText(")")); ) {
@@ -193,6 +196,15 @@ public final class Script {
                 spelling = '"' + spelling + '"';
             }
             depth += token.matchesText("(") ? 1 : token.matchesText(")") ? -1 : 0;
+            if (spelling.equalsIgnoreCase("select")) {
+                depthsWithoutFrom.add(depth);
+            } else if (spelling.equalsIgnoreCase("where") && depthsWithoutFrom.remove(depth)) {
+                spelling = "FROM (VALUES (0)) AS \"$row\"(\"$row\") WHERE";
+            } else if (token.matchesText("(")
+                    || (spelling.equalsIgnoreCase("from")
+                            && !tokens.get(Math.max(0, tokenIndex - 2)).matchesText("distinct"))) {
+                depthsWithoutFrom.remove(depth);
+            }
             if (token.matchesText("::")) {
                 spelling = "[CAST(" + CAST_MARKER + " AS";
                 castDepth = depth;

@@ -45,6 +45,28 @@ public final class Lists {
                 .anyMatch(item -> item != null && Values.compareValues(item, value) == 0);
     }
 
+    /** Skips nulls, and returns null if nothing remains. */
+    public static @Nullable Object selectMin(List<?> list) {
+        return selectExtreme(list, -1);
+    }
+
+    /** Like {@link #selectMin}. */
+    public static @Nullable Object selectMax(List<?> list) {
+        return selectExtreme(list, 1);
+    }
+
+    private static @Nullable Object selectExtreme(List<?> list, int sign) {
+        Object extreme = null;
+        for (Object item : list) {
+            if (item != null
+                    && (extreme == null
+                            || Integer.signum(Values.compareValues(item, extreme)) == sign)) {
+                extreme = item;
+            }
+        }
+        return extreme;
+    }
+
     public static boolean containsNull(List<?> list) {
         return list.stream().anyMatch(item -> item == null);
     }

@@ -1,6 +1,9 @@
 package io.spotline.sql.runtime;
 
 import io.spotline.api.MalformedRecordException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -10,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Regexes {
     // Java would accept these with another meaning than PostgreSQL's.
     private static final Pattern POSIX_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]");
+
+    // Enough for about a million repetitions. Only the pages in use take memory.
+    private static final long LARGE_STACK_BYTES = 512L << 20;
 
     private Regexes() {}
 
@@ -33,7 +39,36 @@ public final class Regexes {
     }
 
     public static boolean containsMatch(String text, Pattern pattern) {
-        return pattern.matcher(text).find();
+        return findMatch(pattern.matcher(text), 0);
+    }
+
+    /**
+     * Java's matcher recurses for each repetition of a group, so a long text needs a large stack.
+     */
+    private static boolean findMatch(Matcher matcher, int start) {
+        try {
+            return matcher.find(start);
+        } catch (StackOverflowError _) {
+            Executor executor =
+                    task -> Thread.ofPlatform().daemon().stackSize(LARGE_STACK_BYTES).start(task);
+            return CompletableFuture.supplyAsync(
+                            () -> {
+                                try {
+                                    return Optional.of(matcher.find(start));
+                                } catch (StackOverflowError _) {
+                                    return Optional.<Boolean>empty();
+                                }
+                            },
+                            executor)
+                    .join()
+                    .orElseThrow(
+                            () ->
+                                    new MalformedRecordException(
+                                            "the pattern '%.80s' repeats a group too often in a text of %d characters; repeat a class instead, as in [ACGT]+"
+                                                    .formatted(
+                                                            matcher.pattern(),
+                                                            matcher.regionEnd())));
+        }
     }
 
     /** Returns a group of the first match, or null if there is none. */
@@ -42,7 +77,7 @@ public final class Regexes {
         if (groupIndex < 0 || groupIndex > matcher.groupCount()) {
             throw new MalformedRecordException("the pattern has no group " + groupIndex);
         }
-        return matcher.find() ? matcher.group(groupIndex) : null;
+        return findMatch(matcher, 0) ? matcher.group(groupIndex) : null;
     }
 
     /** In {@code replacement}, {@code \1} is the first group and {@code \&} the match. */
@@ -51,16 +86,14 @@ public final class Regexes {
         Matcher matcher = pattern.matcher(text);
         StringBuilder result = new StringBuilder();
         int end = 0;
-        boolean replacesNext = true;
-        while (replacesNext && matcher.find()) {
-            if (matcher.start() < text.length()
-                    && Character.isLowSurrogate(text.charAt(matcher.start()))) {
-                // After an empty match, the matcher advances by one char.
-                continue;
-            }
+        for (int start = 0; findMatch(matcher, start); ) {
             appendReplacement(result.append(text, end, matcher.start()), matcher, replacement);
             end = matcher.end();
-            replacesNext = flags.contains("g");
+            if (!flags.contains("g") || (end == text.length() && matcher.start() == end)) {
+                break;
+            }
+            // After an empty match, the search continues behind a whole code point.
+            start = matcher.start() == end ? text.offsetByCodePoints(end, 1) : end;
         }
         return result.append(text, end, text.length()).toString();
     }
