@@ -236,6 +236,7 @@ public final class SubmissionPlanner {
         StageGraph.Builder graph = submission.getGraph().toBuilder();
         new SourcePinner(store, submission.getSerializedSize()).pinSources(graph);
         InputLimits.scaleLimits(graph);
+        ManifestLimit.checkGraph(graph.build());
         String jarUri = layout.getJarUri(jarGeneration, definition.getJarSha256());
         return submission.toBuilder()
                 .setDefinition(definition.toBuilder().setJarUri(jarUri))

@@ -242,7 +242,10 @@ record GraphFileSink<S, T>(
                         Operation.State.PER_PARTITION,
                         FileItem.class,
                         (context, next) -> new SectionCompressor(context, output, next));
-        items.node.configureStage = stage -> stage.setWritesSegments(true);
+        items.node.configureStage =
+                stage ->
+                        stage.setWritesSegments(true)
+                                .setWritesBranchParts(layout == Layout.SINGLE_DIRECTORY);
         GraphDataset<String> fileList =
                 steps.addStep(
                         "assemble",

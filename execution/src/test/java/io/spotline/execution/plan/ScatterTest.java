@@ -424,4 +424,28 @@ class ScatterTest {
                 SAMPLES,
                 (pipeline, _) -> cache.computeIfAbsent("", _ -> pipeline.range(1)));
     }
+
+    @Test
+    void marksTheStagesThatWriteTheParts() throws Exception {
+        StageGraph graph =
+                planJob(
+                        pipeline ->
+                                pipeline.scatter(
+                                        SAMPLES,
+                                        sample -> sample,
+                                        sample -> {
+                                            createRows(pipeline, sample).writeTsv("parts");
+                                            createRows(pipeline, sample).toFile("file").writeTsv();
+                                            return null;
+                                        }));
+
+        assertThat(graph.getStagesList())
+                .filteredOn(
+                        stage ->
+                                !stage.getOutputName().isEmpty()
+                                        && graph.getStages(stage.getInputs(0).getStageIndex())
+                                                .getWritesBranchParts())
+                .extracting(stage -> stage.getOutputName())
+                .containsExactly("parts");
+    }
 }

@@ -218,7 +218,10 @@ public final class OutputExporter {
                         if (firstFailure.get() == null) {
                             checkClaim();
                             startedFiles.add(file);
-                            copyFile(Objects.requireNonNull(sourcesByPath.get(file.path())), file);
+                            copyFile(
+                                    Objects.requireNonNull(sourcesByPath.get(file.path())),
+                                    file,
+                                    /* canRepeat= */ true);
                         }
                     } catch (StorageException e) {
                         firstFailure.compareAndSet(null, e);
@@ -276,7 +279,8 @@ public final class OutputExporter {
                 store, copy, version -> new OutputReader(store).hasContent(version, file));
     }
 
-    private void copyFile(ObjectInfo source, OutputManifest.Entry file) throws IOException {
+    private void copyFile(ObjectInfo source, OutputManifest.Entry file, boolean canRepeat)
+            throws IOException {
         String uri = prefix + file.path();
         try {
             while (true) {
@@ -314,7 +318,13 @@ public final class OutputExporter {
         } catch (StoreUnavailableException e) {
             // Another process may have finished the export, and aborted this upload.
             if (!isIntactCopy(store.findObject(uri).orElse(null), file)) {
-                throw e;
+                if (!canRepeat) {
+                    throw e;
+                }
+                // The store replies, so it may have ended only this upload.
+                checkClaim();
+                copyFile(source, file, /* canRepeat= */ false);
+                return;
             }
         }
         recordFile(file, /* copiedCount= */ 1);

@@ -210,6 +210,20 @@ class VerifiedVersionsTest extends StoreServerFixture {
     }
 
     @Test
+    void exportsAFileInANewUploadAfterTheFirstHasEnded() throws Exception {
+        var exporter = new OutputExporter(store, OUTPUT_URI, publishOutput(), "s3://data/export");
+        faults.addRule(createRule("PUT", "export/files/a\\.bin$", Action.HOLD_AFTER));
+        Future<OutputExporter.Progress> export = startTask(exporter::exportFiles);
+        faults.awaitHeldRequest(StoreFixtures.TIMEOUT);
+        store.abortUploads("s3://data/export");
+        faults.releaseAllRequests();
+
+        assertThat(export.get().copiedFileCount()).isEqualTo(1);
+        assertThat(Crc32c.computeCrc(store.readBytes("s3://data/export/files/a.bin")))
+                .isEqualTo(FILE_CRC);
+    }
+
+    @Test
     void exportsNoFileThatIsDamagedBehindItsEtag() throws IOException {
         OutputManifest manifest = publishOutput();
         damageObjectBehindEtag(FILE_URI);
