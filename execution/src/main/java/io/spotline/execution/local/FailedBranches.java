@@ -34,7 +34,8 @@ final class FailedBranches {
                                         graph,
                                         task.getBranch().getBranchIndex(),
                                         stage.getSource(),
-                                        task.getKey().getPartitionIndex())));
+                                        task.getKey().getPartitionIndex(),
+                                        exception.getFailure().getMessage())));
     }
 
     /**

@@ -401,7 +401,10 @@ public final class LocalRunner {
                 SourceSplits.addSplits(stage.getSource(), index, task);
             }
             if (stage.getIsInBranch()) {
-                task.setBranch(plans.describeTask(stageIndex))
+                // A local task has no retry that could be diagnosed instead.
+                task.setMayExcludeBranch(options.maxFailedBranchCount() > 0)
+                        .setDiagnosesFailure(options.maxFailedBranchCount() > 0)
+                        .setBranch(plans.describeTask(stageIndex))
                         .addAllStageInputs(stage.getInputsList());
             } else if (stage.hasGather()) {
                 Gathers.addInputs(

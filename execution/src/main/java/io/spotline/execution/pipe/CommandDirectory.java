@@ -9,8 +9,10 @@ import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskAbortException;
+import io.spotline.execution.task.TaskContext;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.execution.trace.CommandObserver;
+import io.spotline.execution.trace.FaultLog;
 import io.spotline.format.source.SourceReader;
 import io.spotline.storage.object.StorageUris;
 import java.io.Closeable;
@@ -22,19 +24,25 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The working directory, the standard streams and the process of one batch, key or interpreter. */
 final class CommandDirectory implements Closeable {
     private static final String TEMPORARY_NAME = "tmp";
+
+    /** In characters of up to 3 bytes. A path has at most 4,096 bytes. */
+    private static final int MAX_RELATIVE_PATH_LENGTH = 512;
 
     private final Command command;
 
@@ -44,7 +52,8 @@ final class CommandDirectory implements Closeable {
     private final @Nullable PackedEnvironment packedEnvironment;
     private final @Nullable CommandObserver observer;
     private volatile @Nullable OperatorContext context;
-    private @Nullable ErrorFile errorFile;
+    private @Nullable ErrorLog errorLog;
+    private @Nullable FaultLog faultLog;
     private @Nullable CommandProcess process;
     private @Nullable ChecksummedFile standardOutput;
 
@@ -81,16 +90,23 @@ final class CommandDirectory implements Closeable {
     void attachTask(OperatorContext newContext) {
         context = newContext;
         getEnvironment().adoptJobDirectory(root);
-        if (errorFile != null) {
-            errorFile.setLog(openLog());
+        if (errorLog != null) {
+            errorLog.setLog(openLog());
         }
+        if (faultLog != null) {
+            newContext.task().getFailureEvidence().addCommand(newContext.name(), faultLog);
+        }
+    }
+
+    /** Returns whether the running process is observed as one that {@code task} starts would be. */
+    boolean hasFaultObservationOf(TaskContext task) {
+        return faultLog == null
+                ? !task.getTask().getMayExcludeBranch()
+                : faultLog.observesResults() == task.getTask().getDiagnosesFailure();
     }
 
     /** The process keeps running. */
     void detachTask() {
-        if (errorFile != null) {
-            errorFile.copyNewBytes();
-        }
         context = null;
     }
 
@@ -145,16 +161,26 @@ final class CommandDirectory implements Closeable {
         arguments.addAll(extraArguments);
         Map<String, String> variables = new HashMap<>(System.getenv());
         CommandLocale.applyToEnvironment(variables);
-        errorFile = new ErrorFile(root.resolve("stderr"), openLog());
+        errorLog = new ErrorLog(openLog());
+        TaskContext task = getContext().task();
+        if (task.getTask().getMayExcludeBranch()) {
+            faultLog =
+                    new FaultLog(
+                            root.toRealPath(),
+                            task.getTask().getDiagnosesFailure(),
+                            errorLog::getTail);
+            task.getFailureEvidence().addCommand(getContext().name(), faultLog);
+        }
         process =
                 new CommandProcess(
                         createLauncherArguments(),
                         arguments,
                         variables,
                         observer,
+                        faultLog,
                         workingDirectory,
                         standardOutput,
-                        errorFile,
+                        errorLog,
                         new CommandTimer(command.timeout()),
                         CommandProcess.IDLE_OUTPUT_TIMEOUT,
                         this::isCancelled,
@@ -298,16 +324,27 @@ final class CommandDirectory implements Closeable {
     }
 
     void deleteFiles() throws IOException {
-        deleteTree(root);
+        Queue<Path> trees = new ArrayDeque<>(List.of(root));
+        while (!trees.isEmpty()) {
+            deleteTree(trees.remove(), trees);
+        }
     }
 
-    /** A command can leave directories that are read-only. */
-    private static void deleteTree(Path path) throws IOException {
+    /**
+     * A command can leave directories that are read-only, or too deep for a path. The latter are
+     * moved beside {@code root}, and added to {@code movedTrees}.
+     */
+    private void deleteTree(Path path, Queue<Path> movedTrees) throws IOException {
         if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
             Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+            if (path.toString().length() - root.toString().length() > MAX_RELATIVE_PATH_LENGTH) {
+                Path target = Files.createTempDirectory(root.getParent(), "deleted");
+                movedTrees.add(Files.move(path, target, StandardCopyOption.ATOMIC_MOVE));
+                return;
+            }
             try (Stream<Path> children = Files.list(path)) {
                 for (Path child : children.toList()) {
-                    deleteTree(child);
+                    deleteTree(child, movedTrees);
                 }
             }
         }

@@ -3,17 +3,16 @@ package io.spotline.execution.pipe;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.spotline.execution.Secrets;
-import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.pipe.CommandSession.ProcessStatus;
 import io.spotline.execution.process.ChildProcess;
 import io.spotline.execution.process.ProcessExit;
 import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.execution.trace.CommandObserver;
+import io.spotline.execution.trace.FaultLog;
 import io.spotline.protocol.message.CommandUsage;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.EOFException;
-import java.io.FileOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,8 +42,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Without an {@code outputFile}, the process is a server, and the task reads its responses.
  *
- * <p>Another thread appends the command's stderr to {@code errorFile}. If that file were the stderr
- * itself, a redirection to {@code /dev/stderr} would truncate it.
+ * <p>Another thread passes the command's stderr to {@code errorLog}, so that it takes no disk
+ * space.
  */
 final class CommandProcess implements Closeable {
     /** How long the stdout of a command that has exited may stay open without output. */
@@ -65,7 +64,7 @@ final class CommandProcess implements Closeable {
     // Redacted, because messages truncate it.
     private final String argumentText;
     private final @Nullable ChecksummedFile outputFile;
-    private final ErrorFile errorFile;
+    private final ErrorLog errorLog;
     private final CommandTimer timer;
     private final Path workingDirectory;
     private final Duration idleOutputTimeout;
@@ -89,9 +88,10 @@ final class CommandProcess implements Closeable {
             List<String> arguments,
             Map<String, String> environment,
             @Nullable CommandObserver observer,
+            @Nullable FaultLog faultLog,
             Path workingDirectory,
             @Nullable ChecksummedFile outputFile,
-            ErrorFile errorFile,
+            ErrorLog errorLog,
             CommandTimer timer,
             Duration idleOutputTimeout,
             BooleanSupplier isCancelled,
@@ -100,7 +100,7 @@ final class CommandProcess implements Closeable {
         this.outputListener = outputListener;
         this.argumentText = Secrets.redactText(arguments.toString());
         this.outputFile = outputFile;
-        this.errorFile = errorFile;
+        this.errorLog = errorLog;
         this.timer = timer;
         this.observer = observer;
         this.workingDirectory = workingDirectory;
@@ -113,8 +113,8 @@ final class CommandProcess implements Closeable {
                             Stream.concat(launcherArguments.stream(), arguments.stream()).toList(),
                             environment,
                             observer == null
-                                    ? CommandObserver.createSignalTracer()
-                                    : observer.createTracer());
+                                    ? CommandObserver.createSignalTracer(faultLog)
+                                    : observer.createTracer(faultLog));
         } catch (IOException exception) {
             throw new CommandFailedException(
                     "cannot start %.500s: %s".formatted(argumentText, exception.getMessage()));
@@ -128,11 +128,7 @@ final class CommandProcess implements Closeable {
                         ? null
                         : new PipeCopier(
                                 "output", process.getOutput(), outputFile::openAppendingStream);
-        this.errorCopier =
-                new PipeCopier(
-                        "stderr",
-                        process.getErrors(),
-                        () -> new FileOutputStream(errorFile.getPath().toFile()));
+        this.errorCopier = new PipeCopier("stderr", process.getErrors(), () -> errorLog);
         this.outcome =
                 new FutureTask<>(
                         () -> {
@@ -290,7 +286,7 @@ final class CommandProcess implements Closeable {
             outputCopier.stopCopy();
         }
         waitForEndOfErrors();
-        errorFile.finishCopy();
+        errorLog.close();
     }
 
     private void waitForSuccess() throws IOException {
@@ -351,17 +347,14 @@ final class CommandProcess implements Closeable {
         if (failure != null) {
             waitForEndOfErrors();
         }
-        try {
-            errorCopier.checkFailure(argumentText);
-        } catch (IOException exception) {
-            if (failure == null || !TaskFailedException.reportsFullDisk(exception.toString())) {
-                throw exception;
-            }
-            // The command may have filled the disk. The worker decides after deleting its files.
-            failure += ", and " + exception.getMessage();
-        }
+        errorCopier.checkFailure(argumentText);
         if (failure != null) {
-            throw createFailure(failure).withExit(exit, memory.isKilledForMemory());
+            CommandFailedException exception = createFailure(failure);
+            throw exit.status() != 0
+                            && !memory.isKilledForMemory()
+                            && process.findExternalSignal() == 0
+                    ? exception.markTaskDefect()
+                    : exception;
         }
     }
 
@@ -413,7 +406,7 @@ final class CommandProcess implements Closeable {
             long nowNanos = System.nanoTime();
             if (!isWaitLogged && nowNanos - startNanos > WAIT_LOG_DELAY.toNanos()) {
                 isWaitLogged = true;
-                errorFile.logLine(
+                errorLog.logLine(
                         "The task waits, because the command " + describeProcesses(processes, ""));
             }
             long ticks = processes.stream().mapToLong(ProcessStatus::cpuTicks).sum();
@@ -461,7 +454,6 @@ final class CommandProcess implements Closeable {
 
     /** Returns whether the output has grown since the previous call, and reports that. */
     private boolean pollOutput() {
-        errorFile.copyNewBytes();
         long previousBytes = polledOutputBytes;
         polledOutputBytes = outputFile == null ? 0 : outputFile.getLength();
         if (polledOutputBytes > previousBytes) {
@@ -503,7 +495,7 @@ final class CommandProcess implements Closeable {
     }
 
     private CommandFailedException createFailure(String cause) {
-        String errorText = errorFile.readTail();
+        String errorText = errorLog.readTail();
         return new CommandFailedException(
                 errorText.startsWith(ChildProcess.LAUNCHER_NAME)
                         ? "cannot start %.500s; install it on every worker: %s"

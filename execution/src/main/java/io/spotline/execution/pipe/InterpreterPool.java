@@ -51,7 +51,7 @@ final class InterpreterPool implements BroadcastCache.Releasable {
         // The task's use of the same copies keeps the interpreter's files on the disk.
         Interpreter.Key key =
                 new Interpreter.Key(function, SideFiles.getFiles(context, function.getCommand()));
-        Interpreter interpreter = removeInterpreter(key);
+        Interpreter interpreter = removeInterpreter(key, context.task());
         if (interpreter == null) {
             return new Interpreter(context, key);
         }
@@ -59,9 +59,11 @@ final class InterpreterPool implements BroadcastCache.Releasable {
         return interpreter;
     }
 
-    private synchronized @Nullable Interpreter removeInterpreter(Interpreter.Key key) {
+    private synchronized @Nullable Interpreter removeInterpreter(
+            Interpreter.Key key, TaskContext task) {
         for (Entry entry : entries.reversed()) {
-            if (entry.interpreter.canServe(key)) {
+            if (entry.interpreter.canServe(key)
+                    && entry.interpreter.getDirectory().hasFaultObservationOf(task)) {
                 entries.remove(entry);
                 return entry.interpreter;
             }

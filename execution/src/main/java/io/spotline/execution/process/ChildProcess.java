@@ -15,11 +15,9 @@ import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -246,7 +244,6 @@ public final class ChildProcess implements Closeable {
             MemorySegment statusMemory = arena.allocate(JAVA_INT);
             MemorySegment usage = arena.allocate(JAVA_LONG, USAGE_LONG_COUNT);
             long programPeakBytes = 0;
-            Set<Integer> tracedStatuses = new HashSet<>();
             boolean hasKilledProcess = false;
             while (true) {
                 int pid;
@@ -264,13 +261,11 @@ public final class ChildProcess implements Closeable {
                                     && tracer.excludesSignals();
                     return;
                 } else if (pid == leaderPid && exit == null) {
-                    finishProcess(
-                            describeExit(status, usage, programPeakBytes, tracedStatuses, tracer));
+                    finishProcess(describeExit(status, usage, programPeakBytes));
                 } else if (tracer != null && (status & 0xff) == STOPPED_STATUS) {
                     tracer.handleStop(pid, status);
                 } else if (tracer != null) {
                     programPeakBytes = pid == programPid ? getPeakBytes(usage) : programPeakBytes;
-                    tracedStatuses.add(convertStatus(status));
                     hasKilledProcess |= (status & SIGNAL_MASK) != 0;
                     tracer.handleExit(pid, status);
                 }
@@ -283,9 +278,7 @@ public final class ChildProcess implements Closeable {
                         new ProcessExit(
                                 ProcessExit.SIGNAL_STATUS_BASE + ProcessExit.SIGKILL,
                                 Duration.ZERO,
-                                0,
-                                Set.of(),
-                                Set.of()));
+                                0));
             }
         }
     }
@@ -301,20 +294,14 @@ public final class ChildProcess implements Closeable {
     }
 
     private static ProcessExit describeExit(
-            int waitStatus,
-            MemorySegment usage,
-            long programPeakBytes,
-            Set<Integer> tracedStatuses,
-            @Nullable ProcessTracer tracer) {
+            int waitStatus, MemorySegment usage, long programPeakBytes) {
         long[] fields = usage.toArray(JAVA_LONG);
         long leaderPeakBytes = getPeakBytes(usage);
         Libc.GETRUSAGE.callFunction(/* RUSAGE_SELF */ 0, usage.address());
         return new ProcessExit(
                 convertStatus(waitStatus),
                 Duration.ofSeconds(fields[0] + fields[2], 1000 * (fields[1] + fields[3])),
-                leaderPeakBytes > getPeakBytes(usage) ? leaderPeakBytes : programPeakBytes,
-                Set.copyOf(tracedStatuses),
-                tracer == null ? Set.of() : tracer.listSentSignals());
+                leaderPeakBytes > getPeakBytes(usage) ? leaderPeakBytes : programPeakBytes);
     }
 
     private static long getPeakBytes(MemorySegment usage) {

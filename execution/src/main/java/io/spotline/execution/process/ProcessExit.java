@@ -1,7 +1,6 @@
 package io.spotline.execution.process;
 
 import java.time.Duration;
-import java.util.Set;
 
 /**
  * How a process has ended. The usage includes the descendants for which it has waited.
@@ -10,15 +9,8 @@ import java.util.Set;
  * @param cpuTime the user and system time
  * @param peakResidentBytes the peak of the largest single process. Without a {@link ProcessTracer},
  *     the kernel reports at least the peak of this JVM, so a smaller one is 0.
- * @param tracedStatuses those of the descendants that had ended by then; empty without a tracer
- * @param sentSignals see {@link ProcessTracer#listSentSignals}; empty without a tracer
  */
-public record ProcessExit(
-        int status,
-        Duration cpuTime,
-        long peakResidentBytes,
-        Set<Integer> tracedStatuses,
-        Set<Integer> sentSignals) {
+public record ProcessExit(int status, Duration cpuTime, long peakResidentBytes) {
     private static final int MAX_SIGNAL = 64;
 
     public static final int SIGNAL_STATUS_BASE = 128;

@@ -1,7 +1,5 @@
 package io.spotline.execution.process;
 
-import java.util.Set;
-
 /** Follows a process with ptrace. All calls come from the one thread that waits for it. */
 public interface ProcessTracer {
     /**
@@ -14,9 +12,6 @@ public interface ProcessTracer {
     void handleStop(int pid, int waitStatus);
 
     void handleExit(int pid, int waitStatus);
-
-    /** Returns the signals that the processes have sent to each other so far. */
-    Set<Integer> listSentSignals();
 
     /**
      * Returns the last signal that has affected one of the processes, and that they have not caused

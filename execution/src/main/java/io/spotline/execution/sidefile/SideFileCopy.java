@@ -267,6 +267,10 @@ public final class SideFileCopy {
             throw new IOException(
                     "length=%d, expected %d".formatted(attributes.size(), expectedLength));
         }
+        // Even if the bytes are the same again, a concurrent command can have read others.
+        if (watches.get(fileIndex).isModified()) {
+            throw new IOException("it has been written; delete it before writing that name");
+        }
         boolean hasNewTime = !attributes.lastModifiedTime().equals(MODIFICATION_TIME);
         if (hasNewTime || !attributes.permissions().equals(PERMISSIONS)) {
             resetAttributes(file);

@@ -38,6 +38,7 @@ final class WriteWatch {
     private final int descriptor;
 
     private long eventCount;
+    private volatile boolean isModified;
 
     private WriteWatch(int descriptor) {
         this.descriptor = descriptor;
@@ -83,6 +84,8 @@ final class WriteWatch {
                 WriteWatch watch = WATCHES_BY_DESCRIPTOR.get(EVENTS.get(JAVA_INT, offset));
                 if (watch != null) {
                     watch.eventCount++;
+                    watch.isModified |=
+                            (EVENTS.get(JAVA_INT, offset + Integer.BYTES) & IN_MODIFY) != 0;
                 } else if ((EVENTS.get(JAVA_INT, offset + Integer.BYTES) & IN_Q_OVERFLOW) != 0) {
                     WATCHES_BY_DESCRIPTOR.values().forEach(other -> other.eventCount++);
                 }
@@ -95,6 +98,11 @@ final class WriteWatch {
         synchronized (WriteWatch.class) {
             return descriptor < 0 ? ++eventCount : eventCount;
         }
+    }
+
+    /** Returns whether the file is known to have been written or truncated. */
+    boolean isModified() {
+        return isModified;
     }
 
     /** The kernel removes the watch with the file's last link. */

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -57,6 +58,7 @@ public final class TaskContext {
     /** The number of commands whose output a signal can have shortened. */
     private final AtomicInteger signalSensitiveCount = new AtomicInteger();
 
+    private final FailureEvidence failureEvidence = new FailureEvidence(this);
     private final List<Runnable> dependencyRecorders = new CopyOnWriteArrayList<>();
     private @Nullable SideOutputCollector sideOutput;
     private Supplier<Dependencies> digestFunctionReads = Dependencies::new;
@@ -105,6 +107,10 @@ public final class TaskContext {
     /** Call before the operators are created. */
     public void setSpecializer(ClassSpecializer specializer) {
         this.specializer = specializer;
+    }
+
+    public FailureEvidence getFailureEvidence() {
+        return failureEvidence;
     }
 
     public BroadcastCache getBroadcastCache() {
@@ -338,6 +344,7 @@ public final class TaskContext {
         } catch (TaskAbortException abort) {
             throw abort.getFailure();
         }
+        failureEvidence.recordSuccess();
         return result.build();
     }
 
@@ -420,12 +427,20 @@ public final class TaskContext {
                 cause instanceof MalformedRecordException
                         || cause instanceof UnsupportedDataException;
         String input = describeInput() + (record == null ? "" : ", " + describeRecord(record));
+        String message = isFatal ? String.valueOf(cause.getMessage()) : cause.toString();
+        boolean isTaskDefect = TaskDefects.isTaskDefect(cause);
+        Optional<String> doubt = isTaskDefect ? failureEvidence.findDoubt() : Optional.empty();
         return recordFailure(
                 isFatal ? FailureKind.FAILURE_KIND_FATAL : FailureKind.FAILURE_KIND_TASK,
                 Failure.newBuilder()
-                        .setMessage(isFatal ? String.valueOf(cause.getMessage()) : cause.toString())
+                        .setMessage(
+                                message
+                                        + doubt.map(
+                                                        "\nThe branch is not excluded, because %s."
+                                                                ::formatted)
+                                                .orElse(""))
                         .setOperatorName(operatorName)
-                        .setIsTaskDefect(TaskDefects.isTaskDefect(cause))
+                        .setIsTaskDefect(isTaskDefect && doubt.isEmpty())
                         .setInput(input),
                 cause);
     }

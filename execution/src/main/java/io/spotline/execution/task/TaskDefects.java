@@ -1,35 +1,16 @@
 package io.spotline.execution.task;
 
-import io.spotline.api.MalformedRecordException;
-import io.spotline.storage.object.StorageException;
-import java.io.FileNotFoundException;
-import java.io.InterruptedIOException;
-import java.net.SocketException;
-import java.net.UnknownHostException;
-import java.net.http.HttpTimeoutException;
-import java.nio.file.FileSystemException;
+import java.nio.charset.CharacterCodingException;
+import java.text.ParseException;
 import java.util.Objects;
-import java.util.concurrent.TimeoutException;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
+import java.util.zip.ZipException;
 
-/** Tells the failures of a task's own input or code from those that depend on its machine. */
+/** Tells the exceptions of a task's own input or code from those that can depend on its machine. */
 public final class TaskDefects {
     // A chain of causes can be circular.
     private static final int MAX_CAUSE_COUNT = 100;
-
-    /**
-     * What shells, loaders and runtimes print for a missing program, a missing file outside the
-     * working directory, a timeout, or a lack of memory or disk space.
-     */
-    private static final Pattern MACHINE_ERROR =
-            Pattern.compile(
-                    "^cannot start |command not found|: not found$|Cannot run program|error while loading shared libraries|ModuleNotFoundError"
-                            + "|Unable to access jarfile|Can't locate \\S+ in @INC|there is no package called"
-                            + "|(^|[\\s'\"])/\\S[^\\n]{0,300}No such file or directory|No such file or directory: '/"
-                            + "|\\bKilled\\b|TimeoutExpired|bad_alloc|MemoryError|(?i:out of memory|memory exhausted|(fail(ed)? to|cannot|couldn't|could not|unable to) allocate)"
-                            + "|No space left on device|Disk quota exceeded",
-                    Pattern.MULTILINE);
 
     /** An exception that knows its own cause. */
     public interface Classified {
@@ -42,30 +23,21 @@ public final class TaskDefects {
     static boolean isTaskDefect(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .limit(MAX_CAUSE_COUNT)
-                .noneMatch(TaskDefects::dependsOnMachine);
+                .allMatch(TaskDefects::describesDataOrCode);
     }
 
-    private static boolean dependsOnMachine(Throwable cause) {
+    /** Java reports the state of the machine by errors and by checked exceptions. */
+    private static boolean describesDataOrCode(Throwable cause) {
         return switch (cause) {
-            case MalformedRecordException _ -> false;
-            case Classified classified -> !classified.isTaskDefect();
-            case VirtualMachineError _,
-                    LinkageError _,
-                    InterruptedException _,
-                    TimeoutException _,
-                    InterruptedIOException _,
-                    HttpTimeoutException _,
-                    SocketException _,
-                    UnknownHostException _,
-                    FileSystemException _,
-                    FileNotFoundException _,
-                    StorageException _ ->
+            case Classified classified -> classified.isTaskDefect();
+            case RuntimeException _,
+                    AssertionError _,
+                    ZipException _,
+                    DataFormatException _,
+                    CharacterCodingException _,
+                    ParseException _ ->
                     true;
-            default -> reportsMachineError(String.valueOf(cause.getMessage()));
+            default -> false;
         };
-    }
-
-    public static boolean reportsMachineError(String message) {
-        return MACHINE_ERROR.matcher(message).find();
     }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Records the dependencies of the processes that share one working directory. Thread-safe. */
 public final class CommandObserver {
@@ -41,13 +42,13 @@ public final class CommandObserver {
     }
 
     /** Returns the tracer of one process. */
-    public ProcessTracer createTracer() {
-        return new Tracer(recorder, hasSandbox, Tracer.IS_X86_64);
+    public ProcessTracer createTracer(@Nullable FaultLog faultLog) {
+        return new Tracer(recorder, hasSandbox, faultLog, Tracer.IS_X86_64);
     }
 
     /** Returns a tracer that observes only signals, and detaches where it would obstruct. */
-    public static ProcessTracer createSignalTracer() {
-        return new Tracer(null, /* hasSandbox= */ false, Tracer.IS_X86_64);
+    public static ProcessTracer createSignalTracer(@Nullable FaultLog faultLog) {
+        return new Tracer(null, /* hasSandbox= */ false, faultLog, Tracer.IS_X86_64);
     }
 
     /** Records that this JVM reads {@code file} on the command's behalf. */

@@ -1,16 +1,10 @@
 package io.spotline.execution.trace;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.spotline.execution.process.ProcessTracer;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,19 +25,30 @@ final class Tracer implements ProcessTracer {
     private final IgnoredSignals ignoredSignals = new IgnoredSignals(ptrace);
     private final TracerRelease release = new TracerRelease(ptrace, tracees);
     private final Map<Integer, AccessRecorder.Completion> completionsByPid = new HashMap<>();
-    private final Set<Integer> sentSignals = new HashSet<>();
     private final ExternalSignals externalSignals;
     private final boolean observesSyscalls;
     private final @Nullable AccessRecorder recorder;
     private final @Nullable SyscallDecoder decoder;
+    private final @Nullable FaultLog faultLog;
+    private final @Nullable FaultObserver faults;
     private boolean hasFilter;
     private boolean hasDeliveredSignal;
 
     /**
      * @param recorder null for a process that must not get the filter
+     * @param faultLog null unless a failure can exclude a branch
      * @param observesSyscalls false on a processor whose registers are not known here
      */
-    Tracer(@Nullable AccessRecorder recorder, boolean hasSandbox, boolean observesSyscalls) {
+    Tracer(
+            @Nullable AccessRecorder recorder,
+            boolean hasSandbox,
+            @Nullable FaultLog faultLog,
+            boolean observesSyscalls) {
+        this.faultLog = faultLog;
+        faults =
+                faultLog == null || !observesSyscalls
+                        ? null
+                        : new FaultObserver(ptrace, tracees, faultLog);
         this.recorder = recorder;
         this.observesSyscalls = observesSyscalls;
         decoder = recorder == null ? null : new SyscallDecoder(ptrace, recorder, hasSandbox);
@@ -74,6 +79,9 @@ final class Tracer implements ProcessTracer {
             }
         } catch (IOException exception) {
             markUnproven("its command could not be traced", exception);
+        }
+        if (faultLog != null && observesSyscalls) {
+            faultLog.startObservation();
         }
         resumeThread(pid, 0);
         return hasFilter;
@@ -112,6 +120,9 @@ final class Tracer implements ProcessTracer {
         }
         if (release.hasStarted() && !ignoredSignals.isContinuing(pid)) {
             release.detachThread(pid, signal);
+            if (faultLog != null) {
+                faultLog.recordFault("its command could not be observed to its end");
+            }
             notifyAll();
         } else {
             resumeThread(pid, signal);
@@ -125,7 +136,8 @@ final class Tracer implements ProcessTracer {
                         || completionsByPid.containsKey(pid)
                         || ignoredSignals.isContinuing(pid)
                         || tracees.isKilling(pid)
-                        || externalSignals.needsExit(pid),
+                        || externalSignals.needsExit(pid)
+                        || (faults != null && faults.needsExit(pid)),
                 signal);
     }
 
@@ -142,6 +154,9 @@ final class Tracer implements ProcessTracer {
             return;
         }
         externalSignals.handleSignal(pid, signal);
+        if (faults != null) {
+            faults.handleSignal(signal);
+        }
         if (observesSyscalls) {
             ignoredSignals.handleSignal(pid, signal);
         }
@@ -158,6 +173,9 @@ final class Tracer implements ProcessTracer {
         }
         tracees.handleExit(pid);
         externalSignals.handleExit(pid, call);
+        if (faults != null) {
+            faults.handleExit(pid, call);
+        }
         ignoredSignals.handleExit(pid, call.getResult());
         AccessRecorder.Completion completion = completionsByPid.remove(pid);
         if (completion != null && recorder != null) {
@@ -172,7 +190,8 @@ final class Tracer implements ProcessTracer {
         Ptrace.SyscallInfo info = ptrace.readSyscallInfo(pid);
         Syscall.Operation operation = Syscall.getSyscall((int) info.numberOrResult()).operation();
         if (info.architecture() == SeccompFilter.AUDIT_ARCH_X86_64
-                && (operation == Syscall.Operation.CONTROL
+                && (faults != null
+                        || operation == Syscall.Operation.CONTROL
                         || operation == Syscall.Operation.READ_SIGNAL)) {
             handleEntry(pid, new Registers(ptrace.readRegisters(pid)));
             if (operation == Syscall.Operation.CONTROL) {
@@ -190,18 +209,21 @@ final class Tracer implements ProcessTracer {
         }
     }
 
-    private void handleEntry(int pid, Registers call) throws IOException {
+    private void handleEntry(int pid, Registers call) {
         tracees.handleEntry(pid, call);
         externalSignals.handleEntry(pid, call);
         ignoredSignals.handleEntry(pid, call);
-        if (call.getNumber() == 62) {
-            recordSignal(pid, (int) call.getArgument(0), (int) call.getArgument(1));
+        if (faults != null) {
+            faults.handleEntry(pid, call);
         }
     }
 
     private void handleExecution(int pid) throws IOException {
         // Another thread than the first takes over the id of the process, and has no exit.
         int formerPid = ptrace.readEventMessage(pid);
+        if (faults != null) {
+            faults.handleExecution(pid, formerPid);
+        }
         if (formerPid != pid) {
             handleExit(formerPid, 0);
         }
@@ -212,23 +234,6 @@ final class Tracer implements ProcessTracer {
                 decoder.decodeExecution(pid);
             }
         }
-    }
-
-    /**
-     * A process signals itself to pass on a signal that it has received, and whether {@code
-     * timeout} acts depends on the machine.
-     */
-    private void recordSignal(int senderPid, int targetPid, int signal) throws IOException {
-        if (senderPid != targetPid
-                && !Files.readString(Path.of("/proc/" + senderPid, "comm"), ISO_8859_1)
-                        .equals("timeout\n")) {
-            sentSignals.add(signal);
-        }
-    }
-
-    @Override
-    public Set<Integer> listSentSignals() {
-        return Set.copyOf(sentSignals);
     }
 
     /** A killed process closes its pipes before its exit is reported, so this waits for that. */
@@ -268,6 +273,9 @@ final class Tracer implements ProcessTracer {
             return;
         }
         externalSignals.handleDeath(pid, waitStatus & SIGNAL_MASK);
+        if (faults != null) {
+            faults.handleDeath(pid, waitStatus & SIGNAL_MASK);
+        }
         tracees.removeThread(pid);
         endProgram(pid);
         notifyAll();

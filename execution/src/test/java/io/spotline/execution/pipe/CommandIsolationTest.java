@@ -177,7 +177,7 @@ class CommandIsolationTest {
                 session.startProcess(
                         List.of(program, "sh", "-c", script),
                         System.getenv(),
-                        isTraced ? observer.createTracer() : null);
+                        isTraced ? observer.createTracer(null) : null);
         waitUntil("the orphan runs", () -> pidFile.toFile().length() > 0);
 
         session.killSession();
@@ -211,7 +211,7 @@ class CommandIsolationTest {
                         List.of("sh", "-c", script),
                         System.getenv(),
                         directory,
-                        isTraced ? observer.createTracer() : null)) {
+                        isTraced ? observer.createTracer(null) : null)) {
             process.executeProgram();
 
             assertThat(process.waitForExit(Duration.ofMinutes(1))).isTrue();

@@ -11,6 +11,7 @@ import io.spotline.api.Job;
 import io.spotline.api.OutputOptions;
 import io.spotline.api.TsvOptions;
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.TestJobs;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.format.source.TsvFormat;
@@ -315,13 +316,31 @@ class PipeTest {
     }
 
     @Test
-    void reportsFailedCommandWhoseStderrCannotBeStored() throws Exception {
-        Files.createSymbolicLink(directory.resolve("stderr"), Path.of("/dev/full"));
-        try (CommandProcess process = startScript("echo a >&2; exit 3", new AtomicBoolean())) {
-            assertThatThrownBy(process::finishProcess)
-                    .isInstanceOf(CommandFailedException.class)
-                    .hasMessageContainingAll("exited with status 3", "No space left on device");
+    void keepsNoFileOfTheStandardError() throws Exception {
+        try (CommandProcess process = startScript("seq 100000 >&2", new AtomicBoolean())) {
+            process.finishProcess();
         }
+
+        assertThat(commandLog.toString(UTF_8)).hasLineCount(100_000);
+        assertThat(directory).isDirectoryNotContaining(file -> file.toFile().length() > 0);
+    }
+
+    @Test
+    void deletesATreeWhosePathsExceedTheLimit() throws Exception {
+        Command command =
+                Command.create(
+                        "bash",
+                        "-ec",
+                        "cat; for level in $(seq 50); do mkdir $0; chmod u-w .; cd $0; done",
+                        "d".repeat(200));
+        Job job =
+                pipeline ->
+                        pipeline.range(1)
+                                .pipe(command, String::valueOf)
+                                .writeText("lines", line -> line);
+
+        assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("lines"))
+                .containsExactly("0");
     }
 
     /** The script waits until its output is on disk, and then damages it. */
@@ -395,10 +414,11 @@ class PipeTest {
                 List.of("sh", "-c", script),
                 System.getenv(),
                 null,
+                null,
                 directory,
                 new ChecksummedFile(
                         Files.exists(outputFile) ? outputFile : Files.createFile(outputFile)),
-                new ErrorFile(directory.resolve("stderr"), commandLog),
+                new ErrorLog(commandLog),
                 new CommandTimer(Duration.ZERO),
                 idleOutputTimeout,
                 isCancelled::get,

@@ -106,6 +106,8 @@ class SideFilesTest {
             strings = {
                 "echo more >>$file",
                 "printf X 1<>$file",
+                // A concurrent command can have read the incomplete file.
+                "echo chr2/index >$file",
                 "touch -r $file time; printf X 1<>$file; touch -r time $file; chmod 500 $file",
                 "ln $file other; rm $file; touch -r other time; printf X 1<>other; touch -r time other"
             })

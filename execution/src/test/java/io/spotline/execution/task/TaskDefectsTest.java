@@ -1,96 +1,246 @@
 package io.spotline.execution.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.spotline.api.Command;
 import io.spotline.api.Dataset;
 import io.spotline.api.Job;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.TaskFailedException;
-import io.spotline.execution.TestJobs;
+import io.spotline.execution.local.LocalRunner;
+import io.spotline.format.partition.Compression;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.util.function.UnaryOperator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.zip.ZipException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** The branch "intact" succeeds, and then the branch "failing" fails. */
+@Timeout(120)
+@EnabledOnOs(architectures = "amd64")
 class TaskDefectsTest {
-    private static boolean isTaskDefect(UnaryOperator<Dataset<String>> addOperator) {
+    @TempDir Path directory;
+
+    /** Returns false if the job fails. */
+    private boolean isExcluded(BiFunction<String, Dataset<String>, Dataset<String>> addOperator)
+            throws Exception {
         Job job =
                 pipeline ->
-                        addOperator
-                                .apply(pipeline.range(1).map(String.class, String::valueOf))
+                        pipeline.scatter(
+                                        List.of("intact", "failing"),
+                                        name -> name,
+                                        String.class,
+                                        name ->
+                                                addOperator.apply(
+                                                        name,
+                                                        pipeline.range(1)
+                                                                .map(String.class, _ -> name)))
                                 .writeText("lines", line -> line);
-        return catchThrowableOfType(
-                        TaskFailedException.class,
-                        () -> TestJobs.runJob(job, TestJobs.LARGE_BUDGET))
-                .getFailure()
-                .getIsTaskDefect();
+        LocalRunner.Options options =
+                new LocalRunner.Options(1, 64 << 20, Compression.NONE).withMaxFailedBranchCount(1);
+        try {
+            assertThat(
+                            LocalRunner.listFailedBranches(
+                                    LocalRunner.runJob(
+                                            job,
+                                            Map.of(),
+                                            options,
+                                            Files.createTempDirectory(directory, "output"))))
+                    .hasSize(1);
+            return true;
+        } catch (TaskFailedException exception) {
+            assertThat(exception.getFailure().getBranchName()).isEqualTo("failing");
+            return false;
+        }
     }
 
-    private static boolean isTaskDefect(Command command) {
-        return isTaskDefect(lines -> lines.pipe(command, line -> line));
+    private boolean isExcluded(Command failingCommand) throws Exception {
+        return isExcluded(
+                (name, lines) ->
+                        lines.pipe(
+                                name.equals("failing") ? failingCommand : Command.create("cat"),
+                                line -> line));
+    }
+
+    /** {@code $0} is a directory outside the working directory. */
+    private Command createScript(String script) {
+        return Command.create(
+                "bash", "-c", "ulimit -c 0; read name; " + script, directory.toString());
+    }
+
+    private boolean isExcludedBySharedScript(String script) throws Exception {
+        Command command = createScript(script);
+        return isExcluded((_, lines) -> lines.pipe(command, line -> line));
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '#',
-            value = {
-                "exit 1 # true",
-                "kill -SEGV $$ # true",
-                "kill -ABRT $$ # true",
-                "kill -KILL $$ # false",
-                "kill -TERM $$ # false",
-                "absent-program # false",
-                "absent-program | false # false",
-                "/absent/program | false # false",
-                "cat /absent/table # false",
-                "cat absent-table # true",
-                "echo x > /dev/full # false",
-                "echo 'sort: memory exhausted' >&2; exit 2 # false",
-                "perl -MAbsent -e1 # false",
-                "exit 255 # true",
-                "sh -c 'kill -KILL $$' | cat; echo 'Cannot allocate memory' >&2; exit 1 # false"
+    @ValueSource(
+            strings = {
+                "exit 1",
+                "exit 255",
+                "kill -SEGV $$",
+                "kill -ABRT $$",
+                "cat absent-table",
+                "echo x | gzip -d",
+                "echo 'Killed is not a base' >&2; exit 1",
+                "sleep 60 & kill $!; wait $!; exit 1",
+                "dash -c 'tool=$(command -v absent-program); exit 1'",
+                "python3 -c 'import json, subprocess; subprocess.run([\"true\"]); json.loads(\"x\")'",
+                "python3 -c 'exec(compile(\"1 / 0\", \"/absent/job.py\", \"exec\"))'",
+                "perl -e 'use POSIX; die \"bad record\"'",
+                "echo 'class A { void main() { Integer.parseInt(\"x\"); } }' >A.java; $TEST_JAVA A.java"
             })
-    void classifiesExitOfCommand(String script, boolean expected) {
+    void excludesBranchWhoseCommandFailsByItself(String script) throws Exception {
+        assertThat(isExcluded(createScript(insertJava(script)))).isTrue();
+    }
+
+    private static String insertJava(String script) {
+        return script.replace("$TEST_JAVA", System.getProperty("java.home") + "/bin/java");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "kill -KILL $$",
+                "kill -TERM $$",
+                "sh -c 'kill -KILL $$' 2>/dev/null | cat; exit 1",
+                "timeout 0.1 sleep 60; exit 1",
+                "python3 -c 'import subprocess; subprocess.run([\"sleep\", \"60\"], timeout=0.1)' 2>/dev/null",
+                "absent-program",
+                "absent-program 2>/dev/null | false",
+                "/absent/program | false",
+                "python3 -c 'import subprocess; subprocess.run([\"absent-program\"])' 2>/dev/null",
+                "perl -e 'system(\"absent-program\", 1) == 0 or exit 1'",
+                "perl -MAbsent -e1",
+                "python3 -c 'import absent_module'",
+                "python3 -c 'import ctypes; ctypes.CDLL(\"libabsent.so\")'",
+                "cat /absent/table",
+                "cat /absent/table 2>/dev/null",
+                "cd $0; cat absent-table",
+                "ln -s /absent/table link; cat link",
+                "perl -e 'open(F, \"$ARGV[0].index\") or die \"no index\"' $0/absent",
+                "echo x 2>/dev/null >/dev/full",
+                "ulimit -v 200000; perl -e '$n = 1 << 30; $x = 1 x $n' 2>/dev/null",
+                "ulimit -n 20; perl -e 'open($f[$_], \"/dev/null\") or exit 1 for 1..30'",
+                "cat /proc/self/mem 2>/dev/null",
+                "perl -MSocket -e 'socket(S, AF_INET, SOCK_STREAM, 0); bind(S, sockaddr_in(0, INADDR_LOOPBACK)); socket(C, AF_INET, SOCK_STREAM, 0); connect(C, getsockname(S)) or exit 1'",
+                "$TEST_JAVA -Xmx1000t -version"
+            })
+    void failsJobIfTheMachineCanHaveCausedTheFailure(String script) throws Exception {
+        assertThat(isExcluded(createScript(insertJava(script)))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "env absent-program",
+                "absent-program",
+                "cat /absent/table",
+                "timeout 0.1 sleep 60"
+            })
+    void disregardsWhatAlsoOccursInASuccessfulRun(String script) throws Exception {
+        assertThat(isExcludedBySharedScript(script + "; test $name = intact")).isTrue();
+        assertThat(isExcludedBySharedScript(script + "; test $name = intact || other-program"))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rm table", ": >table"})
+    void failsJobIfAFileHasChangedSinceASuccessfulRun(String change) throws Exception {
+        Files.writeString(directory.resolve("table"), "row\n");
+        Command command = createScript("cd $0; test -s tab'le' && echo row");
+        String path = directory.toString();
+
         assertThat(
-                        isTaskDefect(
-                                Command.create(
-                                        "bash", "-c", "ulimit -c 0; cat > /dev/null; " + script)))
-                .isEqualTo(expected);
+                        isExcluded(
+                                (_, lines) ->
+                                        lines.pipe(command, line -> line)
+                                                .filter(_ -> runScript(path, change))))
+                .isFalse();
+    }
+
+    private static boolean runScript(String workingDirectory, String script) {
+        try {
+            return new ProcessBuilder("sh", "-c", script)
+                            .directory(Path.of(workingDirectory).toFile())
+                            .start()
+                            .waitFor()
+                    == 0;
+        } catch (IOException | InterruptedException exception) {
+            throw new IllegalStateException(exception);
+        }
     }
 
     @Test
-    void attributesTimeoutAndMissingProgramToMachine() {
-        assertThat(isTaskDefect(Command.create("sleep", "60").withTimeout(Duration.ofMillis(100))))
+    void failsJobIfMalformedOutputFollowsAFaultThatTheCommandIgnores() throws Exception {
+        Command command = createScript("test $name = intact || absent-program; echo $name");
+
+        assertThat(
+                        isExcluded(
+                                (_, lines) ->
+                                        lines.pipe(command, line -> line)
+                                                .filter(
+                                                        line -> {
+                                                            if (line.equals("failing")) {
+                                                                throw new MalformedRecordException(
+                                                                        "truncated");
+                                                            }
+                                                            return true;
+                                                        })))
                 .isFalse();
-        assertThat(isTaskDefect(Command.create("absent-program"))).isFalse();
     }
 
-    private static boolean isTaskDefect(RuntimeException exception) {
-        return isTaskDefect(
-                lines ->
+    @Test
+    void attributesTimeoutAndMissingProgramToMachine() throws Exception {
+        assertThat(isExcluded(Command.create("sleep", "60").withTimeout(Duration.ofMillis(100))))
+                .isFalse();
+        assertThat(isExcluded(Command.create("absent-program"))).isFalse();
+    }
+
+    @Test
+    void observesCommandWithoutTracing() throws Exception {
+        assertThat(isExcluded(createScript("exit 1").withoutTracing())).isTrue();
+        assertThat(isExcluded(createScript("absent-program | false").withoutTracing())).isFalse();
+    }
+
+    private boolean isExcluded(RuntimeException exception) throws Exception {
+        return isExcluded(
+                (_, lines) ->
                         lines.filter(
-                                _ -> {
-                                    throw exception;
+                                line -> {
+                                    if (line.equals("failing")) {
+                                        throw exception;
+                                    }
+                                    return true;
                                 }));
     }
 
     @Test
-    void classifiesExceptionOfFunctionByItsCauses() {
-        assertThat(isTaskDefect(new NumberFormatException("x"))).isTrue();
-        assertThat(isTaskDefect(new MalformedRecordException("Killed is not a base"))).isTrue();
-        assertThat(isTaskDefect(new UncheckedIOException(new NoSuchFileException("/mnt/table"))))
-                .isFalse();
-        assertThat(isTaskDefect(new IllegalStateException(new OutOfMemoryError()))).isFalse();
-        assertThat(
-                        isTaskDefect(
-                                new UncheckedIOException(
-                                        new IOException("No space left on device"))))
-                .isFalse();
+    void classifiesExceptionOfFunctionByItsCauses() throws Exception {
+        assertThat(isExcluded(new NumberFormatException("Killed"))).isTrue();
+        assertThat(isExcluded(new MalformedRecordException("Killed is not a base"))).isTrue();
+        assertThat(isExcluded(new UncheckedIOException(new ZipException()))).isTrue();
+        for (Throwable cause :
+                List.of(
+                        new NoSuchFileException("/mnt/table"),
+                        new OutOfMemoryError(),
+                        new IOException("No space left on device"),
+                        new IOException("Input/output error"),
+                        new SQLException("Connection reset"),
+                        new ClassNotFoundException())) {
+            assertThat(isExcluded(new IllegalStateException(cause))).as("%s", cause).isFalse();
+        }
     }
 }

@@ -66,7 +66,7 @@ final class TracedScripts {
                 runProcess(
                         List.of("bash", "-c", script),
                         workingDirectory,
-                        adaptTracer.apply(observer.createTracer()));
+                        adaptTracer.apply(observer.createTracer(null)));
         return new Trace(result, observer.collectDependencies(), observer.describeObstruction());
     }
 

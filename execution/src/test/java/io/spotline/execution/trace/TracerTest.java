@@ -11,7 +11,6 @@ import io.spotline.execution.trace.TracedScripts.Trace;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,7 +72,7 @@ class TracerTest {
             })
     void signalTracerDoesNotObstruct(String script) throws Exception {
         Result result =
-                scripts.traceScript(script, _ -> CommandObserver.createSignalTracer()).result();
+                scripts.traceScript(script, _ -> CommandObserver.createSignalTracer(null)).result();
 
         assertThat(result.output()).isEqualTo(scripts.runUntraced(script).output());
         assertThat(result.exit().status()).isZero();
@@ -90,7 +89,7 @@ class TracerTest {
         AccessRecorder recorder =
                 new AccessRecorder(
                         new DependencyDigester(""), new PathScope(List.of(), scripts.root), false);
-        Tracer tracer = new Tracer(recorder, false, /* observesSyscalls= */ false);
+        Tracer tracer = new Tracer(recorder, false, null, /* observesSyscalls= */ false);
 
         scripts.traceScript("ulimit -c 0; " + script, _ -> tracer);
 
@@ -146,11 +145,6 @@ class TracerTest {
         @Override
         public void handleExit(int pid, int waitStatus) {
             tracer.handleExit(pid, waitStatus);
-        }
-
-        @Override
-        public Set<Integer> listSentSignals() {
-            return tracer.listSentSignals();
         }
     }
 

@@ -65,7 +65,7 @@ public final class BranchAdmitter {
         lineage.propagateChanges();
         long freeSlotCount = countFreeSlots(job);
         while (scatter.hasPendingBranches()
-                && (scatter.getRunningCount() == 0
+                && (!scatter.hasUnblockedRunningBranch()
                         || (scatter.getUnresolvedSlotCount() < freeSlotCount
                                 && scatter.getRunningCount()
                                         < maxBranchesPerSlot * fleet.getSlotCount()

@@ -5,6 +5,7 @@ import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.ProcessCrash;
 import io.spotline.protocol.message.TaskFailed;
+import io.spotline.protocol.message.TaskSucceeded;
 import io.spotline.scheduler.disk.DiskArbiter;
 import io.spotline.scheduler.division.Divisions;
 import io.spotline.scheduler.health.HealthMonitor;
@@ -22,7 +23,6 @@ import io.spotline.scheduler.progress.BranchExclusions;
 import io.spotline.scheduler.progress.JobProgress;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +43,7 @@ public final class FailureHandler {
     private static final long REPEATED_LOSS_DELAY_MICROS = 3_000_000;
 
     private final FailureRule rule;
+    private final ExclusionRule exclusionRule;
     private final Fleet fleet;
     private final JobProgress progress;
     private final Divisions divisions;
@@ -59,6 +60,7 @@ public final class FailureHandler {
             FailureRule rule,
             Outbox outbox) {
         this.rule = rule;
+        exclusionRule = new ExclusionRule(fleet, progress, outbox);
         this.health = health;
         this.fleet = fleet;
         this.progress = progress;
@@ -88,11 +90,19 @@ public final class FailureHandler {
         job.progressClock.recordFailure(task + " failed: " + failure.getMessage());
         TaskFailures failures = getFailures(task);
         failures.countsByWorker.merge(worker, 1, Integer::sum);
+        boolean isDefect = isEvidenceAgainstBranch(task, result);
         WorkerFailures workerFailures =
                 job.failuresByWorker.computeIfAbsent(worker, _ -> new WorkerFailures());
         workerFailures.lastMessage = failure.getMessage();
         workerFailures.hasFullDisk = result.getExceedsDiskBudget();
-        workerFailures.extendBackoff(computeBackoffEnd(workerFailures.failureCount++));
+        if (isDefect) {
+            failures.firstDefectMicros =
+                    Math.min(failures.firstDefectMicros, outbox.getNowMicros());
+            // A run of damaged inputs says nothing about the worker.
+            failures.retryMicros = computeBackoffEnd(failures.defectCount++);
+        } else {
+            workerFailures.extendBackoff(computeBackoffEnd(workerFailures.failureCount++));
+        }
         if (result.getExceedsDiskBudget()) {
             recordFullDisk(job, worker);
         } else {
@@ -113,7 +123,11 @@ public final class FailureHandler {
         }
         TaskFault.Kind faultKind =
                 switch (kind) {
-                    case FAILURE_KIND_FATAL -> TaskFault.Kind.FATAL;
+                    // Malformed output of a command can follow a fault of the machine.
+                    case FAILURE_KIND_FATAL ->
+                            mayExcludeBranch(task) && result.getCommandsCount() > 0
+                                    ? TaskFault.Kind.ERROR
+                                    : TaskFault.Kind.FATAL;
                     case FAILURE_KIND_TASK -> TaskFault.Kind.ERROR;
                     case FAILURE_KIND_WORKER -> classifyWorkerFault(job, worker, result);
                     default -> null;
@@ -125,13 +139,18 @@ public final class FailureHandler {
                             : "";
             recordFault(
                     task,
+                    attempt,
                     new TaskFault(
                             faultKind,
                             worker,
                             attempt.range,
                             result.getRequiredDiskBytes(),
                             outbox.getNowMicros()),
-                    failure.toBuilder().setMessage(prefix + failure.getMessage()).build());
+                    failure.toBuilder()
+                            .setMessage(prefix + failure.getMessage())
+                            .setIsTaskDefect(
+                                    mayExcludeBranch(task) ? isDefect : failure.getIsTaskDefect())
+                            .build());
         }
     }
 
@@ -184,7 +203,9 @@ public final class FailureHandler {
         return true;
     }
 
-    private void recordFault(Task task, TaskFault fault, Failure failure) {
+    /** {@code attempt} is null for a crash. */
+    private void recordFault(
+            Task task, @Nullable Attempt attempt, TaskFault fault, Failure failure) {
         if (!rule.acceptsFault(fault.worker()) || task.stage.isExcluded()) {
             return;
         }
@@ -195,16 +216,18 @@ public final class FailureHandler {
                         .setBranchName(task.stage.getBranchName())
                         .setAttemptCount(faults.size())
                         .build();
-        if (isEvidenceAgainstBranch(task, fault, failure)) {
-            Set<TaskFault> defects = getFailures(task).defects;
-            defects.add(fault);
-            if (rule.isConclusive(task, faults.stream().filter(defects::contains).toList())) {
-                progress.failBranchOrJob(task.stage, taskFailure);
-            }
-            return;
-        }
         if (!rule.isConclusive(task, faults)) {
             return;
+        }
+        if (attempt != null && mayExcludeBranch(task)) {
+            if (fault.kind() == TaskFault.Kind.ERROR) {
+                exclusionRule.decideFailure(attempt, getFailures(task), taskFailure);
+                return;
+            }
+            if (failure.getIsTaskDefect()) {
+                progress.failBranchOrJob(task.stage, taskFailure);
+                return;
+            }
         }
         // No eviction helps a stage that exceeds the disks by itself.
         if (!fault.isOnFullDisk()
@@ -215,13 +238,16 @@ public final class FailureHandler {
     }
 
     /** A rebuild has succeeded before, and runs only because of a loss. */
-    private static boolean isEvidenceAgainstBranch(Task task, TaskFault fault, Failure failure) {
-        return task.stage.branch != null
-                && failure.getIsTaskDefect()
-                && !task.partition.hasResult
-                && (fault.kind() == TaskFault.Kind.ERROR
-                        || (fault.kind() == TaskFault.Kind.FATAL
-                                && !BranchExclusions.readsSharedFile(task)));
+    private static boolean mayExcludeBranch(Task task) {
+        return task.stage.job.branches.mayExcludeBranch(task.stage) && !task.partition.hasResult;
+    }
+
+    private static boolean isEvidenceAgainstBranch(Task task, TaskFailed result) {
+        return mayExcludeBranch(task)
+                && result.getFailure().getIsTaskDefect()
+                && (result.getKind() == FailureKind.FAILURE_KIND_TASK
+                        || (result.getKind() == FailureKind.FAILURE_KIND_FATAL
+                                && !BranchExclusions.readsSharedFile(task, result.getFailure())));
     }
 
     private long computeBackoffEnd(int failureCount) {
@@ -261,6 +287,7 @@ public final class FailureHandler {
         task.stage.job.failedMachineIds.add(worker.machineId);
         recordFault(
                 task,
+                null,
                 new TaskFault(
                         TaskFault.Kind.ERROR,
                         worker,
@@ -272,6 +299,15 @@ public final class FailureHandler {
                         .setOperatorName(String.join(", ", task.stage.plan.getOperatorNamesList()))
                         .setInput(input)
                         .build());
+    }
+
+    /** A task without records starts no command and calls no function, so it shows nothing. */
+    public void recordControl(StageRun stage, WorkerState worker, TaskSucceeded result) {
+        if (stage.branch != null
+                && stage.job.branches.mayExcludeBranch(stage)
+                && (result.getCommandsCount() > 0 || result.getPartition().getRawBytes() > 0)) {
+            stage.branch.scatter.controls.recordSuccess(stage, worker, outbox.getNowMicros());
+        }
     }
 
     public void recordWorkerSuccess(StageRun stage, WorkerState worker) {
@@ -337,8 +373,14 @@ public final class FailureHandler {
             return true;
         }
         if (outbox.getNowMicros() < failures.retryMicros
-                || worker.isBlockedByOverdueAttempt(task)) {
+                || worker.isBlockedByOverdueAttempt(task)
+                || exclusionRule.isWaitingForControl(task)) {
             return false;
+        }
+        if (failures.needsControlWorker
+                && excludedWorker == null
+                && exclusionRule.hasControlWorker(task)) {
+            return exclusionRule.isControlWorker(worker, task);
         }
         int failureScore = computeFailureScore(worker, task, failures);
         return failureScore == 0

@@ -94,6 +94,10 @@ public final class Attempts {
                                 (stage.isCompleted() ? REBUILD_PRIORITY : 0)
                                         // The tasks of branches start in the order of their leases.
                                         + (stage.branch == null ? stage.getOrderRank() : 0));
+        if (stage.job.branches.mayExcludeBranch(stage)) {
+            spec.setMayExcludeBranch(true)
+                    .setDiagnosesFailure(task.failures != null && task.failures.defectCount > 0);
+        }
         stage.inputEdges.describeInputs(task, spec);
         if (task.awaitsScan() && SourceSplits.canScanAhead(stage.plan.getSource(), task.index)) {
             spec.setScansAhead(true);

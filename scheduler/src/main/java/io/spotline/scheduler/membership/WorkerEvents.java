@@ -300,6 +300,7 @@ public final class WorkerEvents {
             return;
         }
         repeater.observeResult(stage);
+        failures.recordControl(stage, worker, result);
         if (stage.isPiece(result.getPartition().getKey())) {
             if (attempt != null) {
                 attempts.removeAttempt(attempt);

@@ -294,6 +294,13 @@ public final class JobBranches {
         return scatters.stream().mapToInt(scatter -> scatter.excludedCount).sum();
     }
 
+    /** Returns whether the job can continue without the branch of {@code stage}, if it has one. */
+    public boolean mayExcludeBranch(StageRun stage) {
+        return stage.branch != null
+                && job.submission.getOptions().getMaxFailedBranchCount() > 0
+                && !job.cache.hits.isDamaged(stage.branch.index);
+    }
+
     public void markFailing(BranchRun branch) {
         if (!branch.isExcluded()) {
             branch.state = BranchRun.State.FAILING;

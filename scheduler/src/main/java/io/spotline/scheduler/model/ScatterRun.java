@@ -23,6 +23,8 @@ public final class ScatterRun {
     /** The stages that gather a dataset of the branches. */
     public final List<StageRun> gatherStages;
 
+    public final BranchControls controls = new BranchControls();
+
     final int firstBranchIndex;
     final int branchCount;
 
@@ -112,6 +114,15 @@ public final class ScatterRun {
     /** Returns whether at most one of the branches is not excluded. */
     public boolean hasOneBranchLeft() {
         return excludedCount + 1 >= branchCount;
+    }
+
+    /** Returns whether a branch can still run that does not wait for a control. */
+    public boolean hasUnblockedBranch() {
+        return hasPendingBranches() || undecidedCount > 0 || hasUnblockedRunningBranch();
+    }
+
+    public boolean hasUnblockedRunningBranch() {
+        return runningCount > controls.countWaitingBranches();
     }
 
     public int getRunningCount() {

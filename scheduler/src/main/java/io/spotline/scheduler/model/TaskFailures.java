@@ -26,8 +26,13 @@ public final class TaskFailures {
     /** Whether the task was one of several suspects of a crash. */
     public boolean needsIsolation;
 
-    /** The faults that are evidence against the branch of the task. */
-    public final Set<TaskFault> defects = new HashSet<>();
+    /** The number of errors for which the worker has seen no other cause than the task. */
+    public int defectCount;
+
+    public long firstDefectMicros = Long.MAX_VALUE;
+
+    /** Whether a retry must run where its stage has succeeded in another branch. */
+    public boolean needsControlWorker;
 
     /** The task is not leased before this time. */
     public long retryMicros;

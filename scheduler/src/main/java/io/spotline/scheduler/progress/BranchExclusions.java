@@ -32,20 +32,19 @@ public final class BranchExclusions {
      */
     Optional<Failure> excludeBranch(StageRun stage, Failure failure) {
         BranchRun branch = stage.branch;
-        int maxCount = stage.job.submission.getOptions().getMaxFailedBranchCount();
-        if (branch == null || maxCount == 0 || stage.job.cache.hits.isDamaged(branch.index)) {
+        if (branch == null || !stage.job.branches.mayExcludeBranch(stage)) {
             return Optional.of(failure);
         }
-        if (stage.job.branches.countExcludedBranches() >= maxCount) {
-            return prependReason(
-                    "more branches have failed than --max-failed-branches " + maxCount + " allows",
-                    failure);
+        Optional<Failure> excess = checkLimit(stage.job, 1, failure);
+        if (excess.isPresent()) {
+            return excess;
         }
         // Something that they share is then the likely cause.
         if (branch.scatter.hasOneBranchLeft()) {
-            return prependReason("all branches of a scatter have failed", failure);
+            return Optional.of(prependReason("all branches of a scatter have failed", failure));
         }
         stage.job.branches.markFailing(branch);
+        stage.job.progressClock.recordConfirmedProgress(outbox.getNowMicros());
         stopTasks(branch);
         outbox.proposeRecord(
                 stage.job.id,
@@ -68,11 +67,23 @@ public final class BranchExclusions {
         return Optional.empty();
     }
 
-    private static Optional<Failure> prependReason(String reason, Failure failure) {
-        return Optional.of(
-                failure.toBuilder()
-                        .setMessage(reason + "; the last one: " + failure.getMessage())
-                        .build());
+    /** Returns the job's failure if it cannot continue without {@code addedCount} more branches. */
+    public static Optional<Failure> checkLimit(JobRun job, long addedCount, Failure failure) {
+        int maxCount = job.submission.getOptions().getMaxFailedBranchCount();
+        return job.branches.countExcludedBranches() + addedCount <= maxCount
+                ? Optional.empty()
+                : Optional.of(
+                        prependReason(
+                                "more branches have failed than --max-failed-branches "
+                                        + maxCount
+                                        + " allows",
+                                failure));
+    }
+
+    public static Failure prependReason(String reason, Failure failure) {
+        return failure.toBuilder()
+                .setMessage(reason + "; the last one: " + failure.getMessage())
+                .build();
     }
 
     /** Keeps both ends, because a command's message ends in its last errors. */
@@ -93,16 +104,26 @@ public final class BranchExclusions {
     }
 
     /**
-     * Returns whether another branch, or a stage outside branches, reads a file of {@code task}.
+     * Returns whether another branch, or a stage outside branches, reads a file of {@code task}, or
+     * one that its {@code failure} names.
      */
-    public static boolean readsSharedFile(Task task) {
+    public static boolean readsSharedFile(Task task, Failure failure) {
         BranchRun branch = task.stage.branch;
         return branch != null
                 && GraphSources.isReadOutsideBranch(
                         task.stage.job.submission.getGraph(),
                         branch.index,
                         task.stage.plan.getSource(),
-                        task.index);
+                        task.index,
+                        failure.getMessage());
+    }
+
+    static boolean readsSharedFile(StageRun stage) {
+        return stage.branch != null
+                && GraphSources.isReadOutsideBranch(
+                        stage.job.submission.getGraph(),
+                        stage.branch.index,
+                        stage.plan.getSource().getTasksList());
     }
 
     /** Frees the branch's files, and lets the stages that gather the other branches start. */

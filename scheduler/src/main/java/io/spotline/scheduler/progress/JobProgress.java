@@ -125,7 +125,7 @@ public final class JobProgress {
                             stage.results.sideOutput.sumResults().getHeaderDefinitionsList())
                     .ifPresent(
                             message ->
-                                    failBranchOrJob(
+                                    failForInput(
                                             stage,
                                             Failure.newBuilder()
                                                     .setMessage(message)
@@ -153,7 +153,15 @@ public final class JobProgress {
             describeExcess(
                             stage.job,
                             branch.getStages().stream().map(JobCommits::sumStage).toList())
-                    .ifPresent(failure -> failBranchOrJob(stage, failure));
+                    .ifPresent(failure -> failForInput(stage, failure));
+        }
+    }
+
+    private void failForInput(StageRun stage, Failure failure) {
+        if (BranchExclusions.readsSharedFile(stage)) {
+            failJob(stage.job, failure);
+        } else {
+            failBranchOrJob(stage, failure);
         }
     }
 

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The plan is that of {@link BranchGraphs}. */
 class BranchSchedulingTest {
@@ -225,6 +226,74 @@ class BranchSchedulingTest {
                                 lease -> isInBranch(lease, 0) || isInBranch(lease, 1),
                                 createFailure(FailureKind.FAILURE_KIND_FATAL, true)))
                 .isEqualTo("damaged");
+    }
+
+    @Test
+    void failsJobForDamagedFileThatTheFormatOfABranchReads() {
+        TaskFailed.Builder failure = createFailure(FailureKind.FAILURE_KIND_FATAL, true);
+        failure.getFailureBuilder()
+                .setMessage("file:/input/1: the reference file:/genome.fa differs");
+
+        assertThat(findFailureMessage(4, 2, lease -> isInBranch(lease, 1), failure))
+                .endsWith("differs");
+    }
+
+    @Test
+    void excludesBranchWhoseFailureNamesOnlyItsFileAndItsIndex() {
+        getUri = index -> "file:/input/" + index + ".bam";
+        TaskFailed.Builder failure = createFailure(FailureKind.FAILURE_KIND_FATAL, true);
+        failure.getFailureBuilder()
+                .setMessage("file:/input/1.bam: the index file:/input/1.bai has \"s3://x/y\"");
+        cluster.addWorker(1, 2);
+        submitJob(4, 1, PolicyKind.LINEAGE);
+
+        runJob(
+                lease -> isInBranch(lease, 1) && lease.task().getSplitsCount() > 0,
+                failure,
+                _ -> false);
+
+        assertThat(getCommit().getFailedBranchesList()).hasSize(1);
+    }
+
+    /** The first branches fail until one of the later ones starts. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 40})
+    void excludesNoBranchBeforeTheStageHasSucceeded(int failingCount) {
+        cluster.addWorker(1, 1);
+        submitJob(failingCount + 2, failingCount, PolicyKind.LINEAGE);
+        runJob(
+                lease -> lease.task().hasBranch(),
+                createFailure(FailureKind.FAILURE_KIND_TASK, true),
+                lease -> isInBranch(lease, failingCount));
+        runUntil(_ -> false);
+
+        assertThat(getCommit().getFailedBranchesList()).isEmpty();
+    }
+
+    @Test
+    void failsJobIfAStageFailsInAllBranches() {
+        assertThat(
+                        findFailureMessage(
+                                3,
+                                10,
+                                lease -> lease.task().hasBranch(),
+                                createFailure(FailureKind.FAILURE_KIND_TASK, true)))
+                .contains("no branch");
+        assertThat(cluster.records).noneMatch(MetadataRecord::hasBranchFailed);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FAILURE_KIND_FATAL", "FAILURE_KIND_TASK"})
+    void excludesConsecutiveBranchesWithoutABackoffOfTheWorker(FailureKind kind) {
+        cluster.addWorker(1, 1);
+        submitJob(62, 60, PolicyKind.LINEAGE);
+        runJob(
+                lease -> lease.task().hasBranch() && lease.task().getBranch().getBranchIndex() < 60,
+                createFailure(kind, true),
+                _ -> false);
+
+        assertThat(getCommit().getFailedBranchesList()).hasSize(60);
+        assertThat(cluster.createReport().getWallSeconds()).isLessThan(60);
     }
 
     @Test

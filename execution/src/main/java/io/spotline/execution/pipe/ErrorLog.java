@@ -3,26 +3,21 @@ package io.spotline.execution.pipe;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.execution.Secrets;
-import java.io.FileInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.util.Arrays;
 
-/** The file that receives a command's stderr, and its copy in the job's log. Thread-safe. */
-final class ErrorFile {
+/** Passes a command's stderr to the job's log, and keeps its end. Thread-safe. */
+final class ErrorLog extends OutputStream {
     private static final int MAX_TAIL_BYTES = 2_500;
 
-    private final Path path;
     private final OutputStream log;
     private OutputStream unredactedLog;
-    private long copiedBytes;
+    private boolean isClosed;
     private byte[] tail = new byte[0];
 
-    ErrorFile(Path path, OutputStream log) {
-        this.path = path;
+    ErrorLog(OutputStream log) {
         this.unredactedLog = log;
         this.log =
                 Secrets.redactStream(
@@ -42,30 +37,23 @@ final class ErrorFile {
                         this);
     }
 
-    Path getPath() {
-        return path;
-    }
-
     /** For a process that serves another task from now on. */
     synchronized void setLog(OutputStream newLog) {
         unredactedLog = newLog;
         tail = new byte[0];
     }
 
-    /** Copies what the command has written since the previous call. */
-    synchronized void copyNewBytes() {
-        long length = path.toFile().length();
-        if (length <= copiedBytes) {
-            return;
-        }
-        // Unlike a channel, this stream also works on an interrupted thread.
-        try (InputStream input = new FileInputStream(path.toFile())) {
-            input.skipNBytes(copiedBytes);
-            byte[] buffer = new byte[8 << 10];
-            for (int byteCount;
-                    copiedBytes < length && (byteCount = input.read(buffer)) > 0;
-                    copiedBytes += byteCount) {
-                log.write(buffer, 0, byteCount);
+    @Override
+    public void write(int value) {
+        write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    /** Discards what a background process writes after {@link #close}. */
+    @Override
+    public synchronized void write(byte[] bytes, int offset, int length) {
+        try {
+            if (!isClosed) {
+                log.write(bytes, offset, length);
             }
         } catch (IOException _) {
             // The log must not fail a task.
@@ -89,16 +77,23 @@ final class ErrorFile {
                         joined, Math.max(0, joined.length - MAX_TAIL_BYTES), joined.length);
     }
 
-    /** Ends the copy, and returns the end of the file without secrets. */
+    /** Closes the log, and returns its end without secrets. */
     synchronized String readTail() {
-        finishCopy();
+        close();
+        return getTail();
+    }
+
+    /** Returns the end of what has been written, without secrets. */
+    synchronized String getTail() {
         return new String(tail, UTF_8).strip();
     }
 
-    /** Also copies a last line without a line feed. */
-    synchronized void finishCopy() {
-        try (log) {
-            copyNewBytes();
+    /** Also passes on a last line without a line feed. */
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        try {
+            log.close();
         } catch (IOException _) {
             // As above.
         }

@@ -1,0 +1,62 @@
+package io.spotline.execution.task;
+
+import io.spotline.execution.trace.FaultLog;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * What the commands of a branch's task have observed of the machine. A fault that a command ignores
+ * can still fail the task, as by a truncated output. Thread-safe.
+ */
+public final class FailureEvidence {
+    private static final int NO_STAGE = -1;
+
+    private record OperatorKey(int templateIndex, String operatorName) {}
+
+    private final TaskContext task;
+    private final Map<OperatorKey, FaultLog> lastLogsByOperator = new LinkedHashMap<>();
+    private Optional<String> earlierDoubt = Optional.empty();
+
+    FailureEvidence(TaskContext task) {
+        this.task = task;
+    }
+
+    /** Call for each process that the task starts or takes over. */
+    public synchronized void addCommand(String operatorName, FaultLog log) {
+        OperatorKey key =
+                new OperatorKey(task.getTask().getBranch().getTemplateIndex(), operatorName);
+        FaultLog earlierLog = lastLogsByOperator.put(key, log);
+        if (earlierLog != null && earlierLog.observesResults() && earlierDoubt.isEmpty()) {
+            earlierDoubt = earlierLog.findDoubt(getControls().get(key));
+        }
+    }
+
+    /** Returns what else than the task's input or code can have made it fail. */
+    synchronized Optional<String> findDoubt() {
+        return earlierDoubt.or(
+                () ->
+                        lastLogsByOperator.entrySet().stream()
+                                .flatMap(
+                                        entry ->
+                                                entry
+                                                        .getValue()
+                                                        .findDoubt(
+                                                                getControls().get(entry.getKey()))
+                                                        .stream())
+                                .findFirst());
+    }
+
+    synchronized void recordSuccess() {
+        if (!lastLogsByOperator.isEmpty()) {
+            getControls().putAll(lastLogsByOperator);
+        }
+    }
+
+    /** Returns the last successful run of each operator of the job on this worker. */
+    private Map<OperatorKey, FaultLog> getControls() {
+        return task.getBroadcastCache()
+                .getTable(NO_STAGE, FailureEvidence.class, ConcurrentHashMap::new);
+    }
+}

@@ -1,0 +1,199 @@
+package io.spotline.execution.trace;
+
+import io.spotline.execution.external.FileStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one run of a command has observed of its machine. It shows whether something else than the
+ * command's input can explain a failure. Much that looks like a fault is routine, such as the
+ * search for an optional program, so it counts only beyond what a successful run has had.
+ * Thread-safe.
+ */
+public final class FaultLog {
+    private static final int MAX_PATH_COUNT = 100_000;
+
+    /** A runtime throws these for its own limit, or from its caches, without a failed call. */
+    private static final Pattern RUNTIME_ERROR_TYPE =
+            Pattern.compile(
+                    "\\b(\\w*MemoryError|\\w*OOMError\\w*|ModuleNotFoundError|ImportError|MODULE_NOT_FOUND|NoClassDefFoundError|ClassNotFoundException)\\b");
+
+    final MissingFiles missingFiles = new MissingFiles();
+    private final Path ownDirectory;
+    private final boolean observesResults;
+    private final Map<Path, FileStatus> firstStatusesByPath = new HashMap<>();
+    private final Set<Path> writtenPaths = new HashSet<>();
+    private final SortedMap<String, Integer> countsByEvent = new TreeMap<>();
+    private final SortedSet<String> suspiciousEvents = new TreeSet<>();
+    private final Supplier<String> readErrorText;
+    private @Nullable String fault = "its command could not be observed";
+    private boolean usesServer;
+
+    /**
+     * @param ownDirectory has the command's working directory, and contains no link
+     * @param observesResults whether the command stops at every system call, which slows it. Only
+     *     then does the absence of a doubt mean that no call has failed.
+     * @param readErrorText returns the end of the command's stderr
+     */
+    public FaultLog(Path ownDirectory, boolean observesResults, Supplier<String> readErrorText) {
+        this.readErrorText = readErrorText;
+        this.ownDirectory = ownDirectory;
+        this.observesResults = observesResults;
+    }
+
+    public boolean observesResults() {
+        return observesResults;
+    }
+
+    /**
+     * Returns what else than its input can have made the command fail.
+     *
+     * @param control a run of the same operator in a task that has succeeded on this machine
+     */
+    public Optional<String> findDoubt(@Nullable FaultLog control) {
+        Baseline baseline = control == null ? Baseline.EMPTY : control.createBaseline();
+        synchronized (this) {
+            String errorText = readErrorText.get();
+            return Stream.of(
+                            Stream.ofNullable(fault),
+                            Stream.of("its command uses a server")
+                                    .filter(_ -> usesServer || baseline.usesServer),
+                            suspiciousEvents.stream()
+                                    .filter(
+                                            event ->
+                                                    countsByEvent.getOrDefault(event, 0)
+                                                            > baseline.countsByEvent.getOrDefault(
+                                                                    event, 0)),
+                            streamChanges(baseline),
+                            missingFiles
+                                    .streamNamedPaths(errorText)
+                                    .filter(path -> !baseline.lacksFile(path))
+                                    .map(path -> "its command could not access " + path),
+                            RUNTIME_ERROR_TYPE
+                                    .matcher(errorText)
+                                    .results()
+                                    .map(MatchResult::group)
+                                    .filter(type -> !baseline.errorText.contains(type))
+                                    .map(type -> "its command has reported " + type))
+                    .flatMap(doubts -> doubts)
+                    .findFirst();
+        }
+    }
+
+    private record Baseline(
+            Map<String, Integer> countsByEvent,
+            Map<Path, FileStatus> statusesByPath,
+            String errorText,
+            boolean usesServer) {
+        static final Baseline EMPTY = new Baseline(Map.of(), Map.of(), "", false);
+
+        boolean lacksFile(Path path) {
+            FileStatus status = statusesByPath.get(path);
+            return status != null && !status.exists();
+        }
+    }
+
+    private synchronized Baseline createBaseline() {
+        Map<Path, FileStatus> statuses = new HashMap<>(firstStatusesByPath);
+        statuses.keySet().removeAll(writtenPaths);
+        return new Baseline(
+                new HashMap<>(countsByEvent), statuses, readErrorText.get(), usesServer);
+    }
+
+    private Stream<String> streamChanges(Baseline baseline) {
+        return firstStatusesByPath.entrySet().stream()
+                .filter(
+                        entry -> {
+                            FileStatus expected = baseline.statusesByPath.get(entry.getKey());
+                            return expected != null
+                                    && !writtenPaths.contains(entry.getKey())
+                                    && (hasChanged(expected, entry.getValue())
+                                            || hasChanged(expected, readStatus(entry.getKey())));
+                        })
+                .map(entry -> entry.getKey() + " has changed since its command last succeeded")
+                .sorted();
+    }
+
+    private static boolean hasChanged(FileStatus expected, @Nullable FileStatus actual) {
+        return expected.isRegularFile()
+                ? !expected.equals(actual)
+                : expected.exists() && (actual == null || !actual.exists());
+    }
+
+    private static @Nullable FileStatus readStatus(Path path) {
+        try {
+            return FileStatus.readStatus(path);
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
+    Path getOwnDirectory() {
+        return ownDirectory;
+    }
+
+    /** Call before the program starts, if its system calls can be observed. */
+    synchronized void startObservation() {
+        fault = null;
+    }
+
+    /** Records what a successful run does not excuse. */
+    synchronized void recordFault(String description) {
+        if (fault == null) {
+            fault = description;
+        }
+    }
+
+    synchronized void recordServerUse() {
+        usesServer = true;
+    }
+
+    /** Only a run that {@link #observesResults} can always tell whether an event is suspicious. */
+    synchronized void recordEvent(String description, boolean isSuspicious) {
+        countsByEvent.merge(description, 1, Integer::sum);
+        if (isSuspicious) {
+            suspiciousEvents.add(description);
+        }
+    }
+
+    synchronized void removeEvent(String description) {
+        countsByEvent.remove(description);
+    }
+
+    /** Call before an access to a path outside the command's own files. */
+    void recordAccess(Path path, boolean isWrite) {
+        synchronized (this) {
+            if (firstStatusesByPath.size() >= MAX_PATH_COUNT) {
+                recordFault("its command has used over " + MAX_PATH_COUNT + " paths");
+                return;
+            }
+            if (isWrite) {
+                writtenPaths.add(path);
+            }
+            if (firstStatusesByPath.containsKey(path)) {
+                return;
+            }
+        }
+        // A blocked mount must not block the readers of this log.
+        FileStatus status = readStatus(path);
+        if (status != null) {
+            synchronized (this) {
+                firstStatusesByPath.put(path, status);
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.spotline.scheduler.model;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Where the stages of one scatter have succeeded. Such a control shows that a failure in another
+ * branch does not come from something that the branches share. A new leader knows of none.
+ */
+public final class BranchControls {
+    /** The time of the first success, by the index of the template stage and by worker id. */
+    private final Map<Integer, Map<Long, Long>> successMicrosByPlanIndex = new HashMap<>();
+
+    /** The failed tasks whose stages have no control yet. */
+    private final Set<Task> waitingTasks = new LinkedHashSet<>();
+
+    public void recordSuccess(StageRun stage, WorkerState worker, long nowMicros) {
+        successMicrosByPlanIndex
+                .computeIfAbsent(stage.planIndex, _ -> new HashMap<>())
+                .putIfAbsent(worker.id, nowMicros);
+        waitingTasks.removeIf(task -> task.stage.planIndex == stage.planIndex);
+    }
+
+    /** Returns whether {@code stage} has succeeded in any branch until {@code maxMicros}. */
+    public boolean hasControl(StageRun stage, long maxMicros) {
+        return getSuccesses(stage).values().stream().anyMatch(micros -> micros <= maxMicros);
+    }
+
+    public boolean hasControl(StageRun stage, WorkerState worker, long maxMicros) {
+        Long micros = getSuccesses(stage).get(worker.id);
+        return micros != null && micros <= maxMicros;
+    }
+
+    private Map<Long, Long> getSuccesses(StageRun stage) {
+        return successMicrosByPlanIndex.getOrDefault(stage.planIndex, Map.of());
+    }
+
+    public void addWaitingTask(Task task) {
+        waitingTasks.add(task);
+    }
+
+    public boolean isWaiting(Task task) {
+        return waitingTasks.contains(task);
+    }
+
+    public Stream<StageRun> streamWaitingStages() {
+        return waitingTasks.stream()
+                .filter(task -> task.failures != null && !task.stage.isExcluded())
+                .map(task -> task.stage);
+    }
+
+    public long countWaitingBranches() {
+        return waitingTasks.isEmpty()
+                ? 0
+                : streamWaitingStages().map(stage -> stage.branch).distinct().count();
+    }
+}
