@@ -17,14 +17,14 @@ A prototype compared the options on a loaded machine (measured, median ms):
 | `strace --seccomp-bpf` | 83 | 1,607 | Misses interpreters. |
 
 The filter is injected into the stopped child. Installing it on the spawning thread would need no registers, but the child's `execve` would get `ENOSYS` before a tracer could attach.
-aarch64 is untraced: its table is easy to check, but no machine was available to run the injection.
+aarch64 has no filter, only [the observation of signals](bugs/killed-process-output-is-committed.md): its table is easy to check, but no machine was available to run the injection.
 
 **Launch.** A session leader cannot call `setsid()`, so `bash -p` leads the session and the command is its child. dash drops exported functions and names such as `a.b`; `-p` passes them on
 and reads no `BASH_ENV`. The price is that `kill -- -$$` fails again, as in 0.3.0: a process cannot both lead a group and start a session. `exec` keeps `ru_maxrss`, so the leader reports the JVM's peak.
 Only the tracer, which waits for the child itself, gets the command's own.
 
 **ptrace is not transparent.** The kernel discards an ignored signal, such as SIGCHLD, unless the process is traced. It then shortens a blocking `write` and fails `epoll_wait` with `EINTR`.
-`IgnoredSignals` restarts or continues those calls. A short `writev`, `splice` or socket call is not continued.
+`IgnoredSignals` restarts or continues those calls. A short `splice`, `sendmsg` or `recvmsg` is not continued. See also [its faults](bugs/tracing-changes-writes-and-timeouts.md).
 
 ## Rules that trade reuse against proof
 

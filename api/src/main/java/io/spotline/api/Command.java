@@ -165,7 +165,10 @@ public record Command(
         return createCopy(copy -> copy.isDeterministic = false);
     }
 
-    /** For a program that uses ptrace or setuid. No later job reuses its results. */
+    /**
+     * For a program that uses ptrace, setuid or io_uring. No later job reuses its results. Its
+     * signals are still observed until it uses ptrace or setuid, which slows its system calls.
+     */
     public Command withoutTracing() {
         return createCopy(copy -> copy.isTraced = false);
     }

@@ -175,7 +175,7 @@ final class ExternalSignals {
             return MACHINE_SIGNALS.contains(signal);
         }
         return !REQUESTED_CODES.contains(code)
-                && !tracees.isOwnSender(senderPid, pid)
+                && !tracees.isOwnSender(senderPid, pid, signal)
                 && !(tracees.hasExited(senderPid)
                         && (!observesSyscalls || tracees.hasSentSignal(signal)));
     }

@@ -1,5 +1,7 @@
 package io.spotline.execution.trace;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +23,10 @@ final class Tracees {
     private final Map<Integer, Tracee> traceesByPid = new HashMap<>();
     private final Set<Integer> exitedPids = new HashSet<>();
     private final Set<Integer> sentSignals = new HashSet<>();
+
+    /** By receiver. One in a nested PID namespace does not see a sender outside that. */
+    private final SetMultimap<Integer, Integer> signalsToNestedProcesses = HashMultimap.create();
+
     private final Set<Integer> killedProcessIds = new HashSet<>();
 
     /** The threads that are sending SIGKILL, which can also reach a process that is just forked. */
@@ -48,6 +54,7 @@ final class Tracees {
         // The exit of a process is reported after those of its other threads.
         killedProcessIds.remove(pid);
         parentsByProcessId.remove(pid);
+        signalsToNestedProcesses.removeAll(pid);
     }
 
     List<Integer> listPids() {
@@ -67,6 +74,9 @@ final class Tracees {
             if (sent.signal() == Signals.SIGKILL) {
                 killingPids.add(pid);
                 killedProcessIds.addAll(findReceivers(pid, sent));
+            } else if (traceesByPid.keySet().stream().anyMatch(this::isNested)) {
+                findReceivers(pid, sent)
+                        .forEach(id -> signalsToNestedProcesses.put(id, sent.signal()));
             }
         } else if (call.getNumber() == SYS_PRCTL && call.getArgument(0) == PR_SET_PDEATHSIG) {
             sentSignals.add((int) call.getArgument(1));
@@ -115,9 +125,12 @@ final class Tracees {
     /**
      * @param senderPid in the receiver's PID namespace, or 0 for a sender outside that
      */
-    boolean isOwnSender(int senderPid, int receiverPid) {
+    boolean isOwnSender(int senderPid, int receiverPid, int signal) {
+        if (senderPid == 0) {
+            return signalsToNestedProcesses.containsEntry(getProcessId(receiverPid), signal);
+        }
         // A namespace that the command has created contains only its own processes.
-        return senderPid != 0 && (traceesByPid.containsKey(senderPid) || isNested(receiverPid));
+        return traceesByPid.containsKey(senderPid) || isNested(receiverPid);
     }
 
     /** A sender can exit before its signal is delivered, but another process can reuse its id. */

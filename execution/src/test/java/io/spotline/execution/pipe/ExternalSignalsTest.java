@@ -149,6 +149,7 @@ class ExternalSignalsTest {
                 "sh -c 'setpriv --pdeathsig KILL sleep 60 & sleep 0.5' | cat",
                 "sh -c 'setpriv --pdeathsig TERM sleep 5 & sleep 0.5' | cat",
                 "unshare -rpf sh -c 'sleep 60 & sleep 60 & kill -KILL $!; sleep 0.1'",
+                "timeout 0.5 unshare -rpf sh -c 'sleep 60; :'",
                 "tool sigwait & until test -s $0; do sleep 0.01; done; kill $(cat $0); wait",
                 "tool signalfd & until test -s $0; do sleep 0.01; done; kill $(cat $0); wait",
                 "tool sigpending & until test -s $0; do sleep 0.01; done; kill $(cat $0); wait"
