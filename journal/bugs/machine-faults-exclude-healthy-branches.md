@@ -10,7 +10,7 @@
   - any errno but those of probes, a signal from outside, the use of a server, and a command that could not be observed;
   - a file that has changed since the control's run;
   - beyond what the control had: a failed `execve`, status 126 or 127 after a message, a kill after an expired timer, and an inaccessible path that an argument or the stderr names.
-- For Java, only unchecked exceptions and four types for malformed data can exclude.
+- For Java, only unchecked exceptions and four types for malformed data can exclude, and none whose message names an absent file.
 - Options:
   - A control with the same arguments rarely exists, because they contain the sample's name. A control of the same stage alone cannot see a program or file that only some samples need.
   - Counting every failed lookup fails each job: a Python traceback alone makes dozens that no successful run has.

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FaultLog {
     private static final int MAX_PATH_COUNT = 100_000;
+    private static final int MAX_DESCRIBED_EVENT_COUNT = 3;
 
     /** A runtime throws these for its own limit, or from its caches, without a failed call. */
     private static final Pattern RUNTIME_ERROR_TYPE =
@@ -72,12 +74,7 @@ public final class FaultLog {
                             Stream.ofNullable(fault),
                             Stream.of("its command uses a server")
                                     .filter(_ -> usesServer || baseline.usesServer),
-                            suspiciousEvents.stream()
-                                    .filter(
-                                            event ->
-                                                    countsByEvent.getOrDefault(event, 0)
-                                                            > baseline.countsByEvent.getOrDefault(
-                                                                    event, 0)),
+                            Stream.of(describeEvents(baseline)).filter(text -> !text.isEmpty()),
                             streamChanges(baseline),
                             missingFiles
                                     .streamNamedPaths(errorText)
@@ -112,6 +109,16 @@ public final class FaultLog {
         statuses.keySet().removeAll(writtenPaths);
         return new Baseline(
                 new HashMap<>(countsByEvent), statuses, readErrorText.get(), usesServer);
+    }
+
+    private String describeEvents(Baseline baseline) {
+        return suspiciousEvents.stream()
+                .filter(
+                        event ->
+                                countsByEvent.getOrDefault(event, 0)
+                                        > baseline.countsByEvent.getOrDefault(event, 0))
+                .limit(MAX_DESCRIBED_EVENT_COUNT)
+                .collect(Collectors.joining(", and "));
     }
 
     private Stream<String> streamChanges(Baseline baseline) {

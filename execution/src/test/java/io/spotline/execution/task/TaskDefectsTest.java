@@ -235,6 +235,7 @@ class TaskDefectsTest {
         for (Throwable cause :
                 List.of(
                         new NoSuchFileException("/mnt/table"),
+                        new IllegalArgumentException("no reference at file:///absent/genome.fa"),
                         new OutOfMemoryError(),
                         new IOException("No space left on device"),
                         new IOException("Input/output error"),
