@@ -85,7 +85,10 @@ final class FaultObserver {
     private final Map<Integer, PathArgument> pathsByPid = new HashMap<>();
     private final Map<Integer, String> programsByPid = new HashMap<>();
     private final Set<String> executedPrograms = new HashSet<>();
-    private final Set<Integer> writingPids = new HashSet<>();
+
+    /** The threads that have written anything, or have failed to execute a program. */
+    private final Set<Integer> reportingPids = new HashSet<>();
+
     private final Set<Integer> networkPids = new HashSet<>();
     private final Set<Delivery> deliveries = new HashSet<>();
     private boolean hasExpiredTimer;
@@ -117,7 +120,7 @@ final class FaultObserver {
             log.recordEvent(
                     "one of its processes had status %d, as after a missing program (test for an optional one with 'command -v')"
                             .formatted(status),
-                    writingPids.contains(pid));
+                    reportingPids.contains(pid));
         }
     }
 
@@ -201,6 +204,7 @@ final class FaultObserver {
         String program = programsByPid.remove(pid);
         if (program != null && !executedPrograms.contains(program)) {
             log.recordEvent(describeMissingProgram(program), true);
+            reportingPids.add(pid);
         }
         PathArgument argument = pathsByPid.remove(pid);
         boolean isOpen = OPENING_OPERATIONS.contains(Syscall.getSyscall(number).operation());
@@ -213,7 +217,7 @@ final class FaultObserver {
             log.missingFiles.recordLookup(argument, isOpen, isFound);
         }
         if (number == SYS_WRITE || number == SYS_WRITEV) {
-            writingPids.add(pid);
+            reportingPids.add(pid);
         }
         hasExpiredTimer |=
                 errno == ETIMEDOUT || (result == 0 && TIMED_WAIT_NUMBERS.contains(number));
@@ -246,7 +250,7 @@ final class FaultObserver {
         if (argument != null) {
             log.missingFiles.recordLookup(argument, /* isOpen= */ true, /* hasSucceeded= */ true);
         }
-        writingPids.remove(pid);
+        reportingPids.remove(pid);
         if (log.observesResults()) {
             log.missingFiles.recordArguments(ThreadStatus.readFile(pid, "cmdline"));
         }
@@ -261,7 +265,7 @@ final class FaultObserver {
         }
         pathsByPid.remove(pid);
         programsByPid.remove(pid);
-        writingPids.remove(pid);
+        reportingPids.remove(pid);
         networkPids.remove(pid);
     }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command's output counts only if no signal from outside has reached one of its processes. */
 @Timeout(60)
@@ -159,6 +160,16 @@ class ExternalSignalsTest {
 
         assertThat(TestJobs.runJob(job, TestJobs.LARGE_BUDGET).getLines("lines"))
                 .containsExactly("0");
+    }
+
+    @Test
+    @ExpectedToFail("A process has only one tracer, so the worker detaches for a debugger.")
+    void rejectsOutputAfterTheCommandHasUsedPtrace() throws Exception {
+        Command command =
+                createCommand(
+                        "perl -e 'syscall(101, 2, 0, 0, 0)'; tool handler", "os.kill(pid, 15)");
+
+        checkRejection(createPipeJob(command.withoutTracing()), 15);
     }
 
     @Test

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The branch "intact" succeeds, and then the branch "failing" fails. */
 @Timeout(120)
@@ -225,6 +226,12 @@ class TaskDefectsTest {
                                     }
                                     return true;
                                 }));
+    }
+
+    @Test
+    @ExpectedToFail("Only another run of a branch that has succeeded would reveal the outage.")
+    void failsJobForAnOutageThatLeavesNoTrace() throws Exception {
+        assertThat(isExcluded(new IllegalStateException("the service is unavailable"))).isFalse();
     }
 
     @Test
