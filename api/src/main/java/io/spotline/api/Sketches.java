@@ -9,7 +9,7 @@ import java.util.SortedMap;
 public final class Sketches {
     private static final int INDEX_BITS = 12;
     private static final int RANK_BITS = 6;
-    private static final int DROPPED_MANTISSA_BITS = 45;
+    private static final int SIGNIFICANT_BITS = 8;
 
     private Sketches() {}
 
@@ -50,8 +50,13 @@ public final class Sketches {
 
     /** Rounds toward zero by under 0.8%. Integers up to 256 stay exact. */
     public static double getQuantileCell(double value) {
-        return Double.longBitsToDouble(
-                        Double.doubleToLongBits(value) & (-1L << DROPPED_MANTISSA_BITS))
+        long bits = Double.doubleToLongBits(value);
+        // The mantissa of a subnormal value is shorter.
+        int bitCount =
+                Math.min(
+                        Long.SIZE - Long.numberOfLeadingZeros(bits & Long.MAX_VALUE),
+                        Double.PRECISION);
+        return Double.longBitsToDouble(bits & (-1L << Math.max(bitCount - SIGNIFICANT_BITS, 0)))
                 + 0.0;
     }
 

@@ -146,7 +146,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
                     && aggregation.isShared
                     && HeapSizes.estimateBytes(record) > MAX_SHARED_RECORD_BYTES) {
                 flushTable();
-                keyEncoder.encodeKeyOf(record);
+                keyEncoder.encodeKeyAgain(record);
                 partialWriter.emit(partial);
             } else {
                 // The table retains the value, and its producer may reuse it.

@@ -2,6 +2,7 @@ package io.spotline.execution.operator;
 
 import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.task.ClassSpecializer;
+import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.format.codec.Codecs;
 import io.spotline.format.codec.Encoder;
 import io.spotline.format.codec.OrderEncoders;
@@ -51,6 +52,11 @@ abstract class KeyEncoder<K, T> {
     }
 
     abstract EntryBuilder encodeKeyOf(T record);
+
+    /** Like {@link #encodeKeyOf}, for a record whose first call has been counted. */
+    final void encodeKeyAgain(T record) {
+        SideOutputCollector.callIgnoringCounts(() -> encodeKeyOf(record));
+    }
 
     /** Call after {@link #encodeKeyOf}. Builds the entry of {@code record} up to its value. */
     final void appendOrderOf(T record) {

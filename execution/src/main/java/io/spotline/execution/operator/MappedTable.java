@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
+import java.util.RandomAccess;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -186,25 +187,31 @@ final class MappedTable<V>
             while (startIndex < endIndex && !key.hasKeyOf(copyEntry(endIndex - 1), 0)) {
                 endIndex--;
             }
-            return createValueList(startIndex, Math.toIntExact(endIndex - startIndex));
+            return new ValueList(startIndex, Math.toIntExact(endIndex - startIndex));
         }
 
-        private List<V> createValueList(long startIndex, int valueCount) {
-            return new AbstractList<>() {
-                @Override
-                public V get(int valueIndex) {
-                    byte[] entry =
-                            copyEntry(startIndex + Objects.checkIndex(valueIndex, valueCount));
-                    ByteReader reader = new ByteReader();
-                    reader.setSource(entry, layout.findValue(entry, 0));
-                    return codec.decode(reader);
-                }
+        /** With random access, a parallel stream splits it like the list of a {@link HeapTable}. */
+        private final class ValueList extends AbstractList<V> implements RandomAccess {
+            private final long startIndex;
+            private final int valueCount;
 
-                @Override
-                public int size() {
-                    return valueCount;
-                }
-            };
+            ValueList(long startIndex, int valueCount) {
+                this.startIndex = startIndex;
+                this.valueCount = valueCount;
+            }
+
+            @Override
+            public V get(int valueIndex) {
+                byte[] entry = copyEntry(startIndex + Objects.checkIndex(valueIndex, valueCount));
+                ByteReader reader = new ByteReader();
+                reader.setSource(entry, layout.findValue(entry, 0));
+                return codec.decode(reader);
+            }
+
+            @Override
+            public int size() {
+                return valueCount;
+            }
         }
 
         private long countSmallerPrefixes(long prefix) {

@@ -70,14 +70,18 @@ final class ApproximateAggregates {
             Class<R> resultType,
             BiFunction<K, SortedMap<Double, Long>, R> createResult) {
         Class<K> keyType = keyed.key.keyType();
-        Function<? super T, ? extends K> getKey = keyed.key.getKey();
-        return keyed.dataset
-                .keyBy(
-                        Cell.class,
-                        record ->
-                                new Cell(
-                                        EmbeddedRecords.encodeRecord(keyType, getKey.apply(record)),
-                                        getCell.applyAsDouble(record)))
+        KeyCalls<K, T> calls = keyed.createKeyCalls();
+        GraphKeyedDataset<Cell, T> recordsByCell =
+                keyed.getRecords()
+                        .keyBy(
+                                Cell.class,
+                                record ->
+                                        new Cell(
+                                                EmbeddedRecords.encodeRecord(
+                                                        keyType, calls.getKey(record)),
+                                                getCell.applyAsDouble(record)));
+        recordsByCell.shuffle.keyCalls = calls;
+        return recordsByCell
                 .countByKey(CellCount.class, CellCount::new)
                 .keyBy(
                         keyType,

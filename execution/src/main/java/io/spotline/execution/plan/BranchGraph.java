@@ -91,12 +91,17 @@ final class BranchGraph {
         }
         Node node = importsByOrigin.get(origin);
         if (node == null) {
-            if (origin.operation instanceof Operation.Shuffle) {
+            if (origin.operation instanceof Operation.Shuffle shuffle) {
+                Node countingNode = scatter.graph.sharedKeys.findCountingNode(origin);
                 node =
                         addNode(
-                                origin.operation,
+                                countingNode == null
+                                        ? shuffle
+                                        : new Operation.Shuffle(
+                                                KeyCalls.ignoreCounts(shuffle.key()),
+                                                shuffle.hasUnchangedKeys()),
                                 origin.recordType,
-                                origin.parents,
+                                countingNode == null ? origin.parents : List.of(countingNode),
                                 origin.signature,
                                 origin.name);
                 node.functions.clear();

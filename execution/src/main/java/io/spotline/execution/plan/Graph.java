@@ -88,6 +88,7 @@ final class Graph {
     private @Nullable RejectsOutput rejectsOutput;
 
     final SharedSideFiles sideFiles = new SharedSideFiles(this);
+    final SharedKeys sharedKeys = new SharedKeys(this);
     private final List<GraphScatter<?, ?>> scatters = new ArrayList<>();
 
     /** The shared side files, which are defined last and planned first. */
@@ -204,6 +205,7 @@ final class Graph {
             Function<? super T, String> getName,
             Function<? super T, B> defineBranch) {
         checkOutsideBranch("scatter");
+        sharedKeys.addCountingNodes();
         GraphScatter<T, B> scatter =
                 new GraphScatter<>(this, scatters.size(), items, getName, defineBranch);
         scatters.add(scatter);
@@ -297,6 +299,10 @@ final class Graph {
         return SideOutputCollector.createCounter(name, counterNames.indexOf(name));
     }
 
+    boolean hasCounters() {
+        return !counterNames.isEmpty();
+    }
+
     void allowBadRecords(int maxCount, String outputName) {
         checkOpen();
         if (rejectsOutput != null || !nodes.isEmpty()) {
@@ -352,6 +358,7 @@ final class Graph {
 
     /** Ends the definition, except for that of branches. */
     void closeGraph() {
+        sharedKeys.removeNodesUnlessCounting();
         isClosed = true;
     }
 

@@ -24,6 +24,7 @@ import io.spotline.execution.operator.SinkOutput;
 import io.spotline.execution.pipe.BatchFunction;
 import io.spotline.execution.pipe.OutputLinesFormat;
 import io.spotline.execution.pipe.PipeOperator;
+import io.spotline.format.codec.Codecs;
 import io.spotline.format.parquet.ParquetFormat;
 import io.spotline.format.sink.LineFormat;
 import io.spotline.format.sink.PartFileWriter;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A dataset as a node of a {@link Graph}. */
 final class GraphDataset<T> implements Dataset<T> {
+    // The shuffles of earlier plans have only the keys.
+    private static final int MIN_DISTINCT_RECORDS_PLAN_VERSION = 6;
 
     // Transient, so that the digest of a function that captures a dataset omits the graph.
     final transient Graph graph;
@@ -115,7 +118,7 @@ final class GraphDataset<T> implements Dataset<T> {
     }
 
     @Override
-    public <K, V, R> Dataset<R> flatMapWithLookup(
+    public <K, V, R> GraphDataset<R> flatMapWithLookup(
             KeyedDataset<K, V> table, Class<R> resultType, LookupFunction<T, K, V, R> function) {
         GraphKeyedDataset<K, V> keyedTable = GraphKeyedDataset.requireInGraph(graph, table);
         return addBroadcast(
@@ -225,7 +228,8 @@ final class GraphDataset<T> implements Dataset<T> {
     }
 
     @Override
-    public <K> KeyedDataset<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> getKey) {
+    public <K> GraphKeyedDataset<K, T> keyBy(
+            Class<K> keyType, Function<? super T, ? extends K> getKey) {
         return addShuffle(
                         "keyBy",
                         KeyDefinition.defineKey(type, Graph.wrapType(keyType), getKey, true))
@@ -233,7 +237,7 @@ final class GraphDataset<T> implements Dataset<T> {
     }
 
     @Override
-    public KeyedDataset<Long, T> keyByLong(ToLongFunction<? super T> getKey) {
+    public GraphKeyedDataset<Long, T> keyByLong(ToLongFunction<? super T> getKey) {
         return addShuffle("keyBy", KeyDefinition.defineLongKey(type, getKey, true))
                 .addFunctions(getKey);
     }
@@ -241,8 +245,12 @@ final class GraphDataset<T> implements Dataset<T> {
     @Override
     public Dataset<T> distinct() {
         KeyDefinition<T, T> key = KeyDefinition.defineKey(type, type, record -> record, true);
-        return addShuffle("keyBy", key)
-                .addAggregate("distinct", type, Aggregation.defineDistinct(key));
+        Aggregation<T, T, ?, T> aggregation =
+                graph.planVersion >= MIN_DISTINCT_RECORDS_PLAN_VERSION
+                                && Codecs.hasLossyKeyEncoding(type)
+                        ? Aggregation.defineReduce(key, (first, _) -> first)
+                        : Aggregation.defineDistinct(key);
+        return addShuffle("keyBy", key).addAggregate("distinct", type, aggregation);
     }
 
     @Override
@@ -370,7 +378,9 @@ final class GraphDataset<T> implements Dataset<T> {
                         List.of(node),
                         key.keyType(),
                         hasUnchangedKeys ? "unchanged keys, " + orderType : orderType);
-        return new GraphKeyedDataset<>(this, shuffle, key, false);
+        GraphKeyedDataset<K, T> keyed = new GraphKeyedDataset<>(this, shuffle, key, false);
+        graph.sharedKeys.addDataset(keyed);
+        return keyed;
     }
 
     <R> GraphDataset<R> addBroadcast(
@@ -392,7 +402,7 @@ final class GraphDataset<T> implements Dataset<T> {
         return result;
     }
 
-    private <R> GraphDataset<R> addNarrow(
+    <R> GraphDataset<R> addNarrow(
             String kind,
             Operation.State state,
             Class<R> resultType,

@@ -24,6 +24,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A keyed dataset as a shuffle node, which is planned only if an operator reads it. */
 final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
@@ -50,14 +51,18 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
     }
 
     @Override
-    public KeyedDataset<K, T> broadcast() {
+    public GraphKeyedDataset<K, T> broadcast() {
         return new GraphKeyedDataset<>(dataset, shuffle, key, true);
     }
 
     @Override
     public KeyedDataset<K, T> withUnchangedKeys() {
         KeyedDataset<K, T> unchanged =
-                dataset.addShuffle("withUnchangedKeys", key, /* hasUnchangedKeys= */ true)
+                getRecords()
+                        .addShuffle(
+                                "withUnchangedKeys",
+                                getKeyDefinition(),
+                                /* hasUnchangedKeys= */ true)
                         .addFunctions(shuffle.functions.toArray());
         return isBroadcast ? unchanged.broadcast() : unchanged;
     }
@@ -65,12 +70,21 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
     @Override
     public <O> KeyedDataset<K, T> orderValuesBy(
             Class<O> orderType, Function<? super T, ? extends O> getOrder) {
+        return addValueOrder(getKeyDefinition(), orderType, getOrder);
+    }
+
+    /** {@code newKey} must give the keys of this dataset. */
+    <O> GraphKeyedDataset<K, T> addValueOrder(
+            KeyDefinition<K, T> newKey,
+            Class<O> orderType,
+            Function<? super T, ? extends O> getOrder) {
         KeyDefinition.ValueOrder<O, T> order =
                 new KeyDefinition.ValueOrder<>(Graph.wrapType(orderType), getOrder);
-        KeyedDataset<K, T> ordered =
-                dataset.addShuffle(
+        GraphKeyedDataset<K, T> ordered =
+                getRecords()
+                        .addShuffle(
                                 "orderValuesBy",
-                                key.withValueOrder(order),
+                                newKey.withValueOrder(order),
                                 ((Operation.Shuffle) shuffle.operation).hasUnchangedKeys())
                         .addFunctions(shuffle.functions.toArray())
                         .addFunctions(getOrder);
@@ -84,7 +98,7 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
     }
 
     @Override
-    public <U, R> Dataset<R> join(
+    public <U, R> GraphDataset<R> join(
             KeyedDataset<K, U> other,
             Class<R> resultType,
             BiFunction<? super T, ? super U, ? extends R> function) {
@@ -182,14 +196,19 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
                         "topByKey",
                         dataset.type,
                         Aggregation.defineTop(
-                                key, count, UncountedFunctions.<T>wrapComparator(order)),
+                                getKeyDefinition(),
+                                count,
+                                UncountedFunctions.<T>wrapComparator(order)),
                         count)
                 .addFunctions(order);
     }
 
     @Override
     public Dataset<T> reduceByKey(BinaryOperator<T> merge) {
-        return addAggregate("reduceByKey", dataset.type, Aggregation.defineReduce(key, merge))
+        return addAggregate(
+                        "reduceByKey",
+                        dataset.type,
+                        Aggregation.defineReduce(getKeyDefinition(), merge))
                 .addFunctions(merge);
     }
 
@@ -202,7 +221,11 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
             BiFunction<? super K, ? super A, ? extends R> createResult) {
         Aggregation<K, T, A, R> aggregation =
                 Aggregation.defineAggregate(
-                        key, accumulatorType, createAccumulator, merge, createResult);
+                        getKeyDefinition(),
+                        accumulatorType,
+                        createAccumulator,
+                        merge,
+                        createResult);
         GraphDataset<R> result =
                 addAggregate("aggregateByKey", resultType, aggregation, accumulatorType);
         result.node.combiner = describeCombiner("aggregateByKey", accumulatorType);
@@ -216,7 +239,7 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
                 addAggregate(
                         "countByKey",
                         resultType,
-                        Aggregation.<K, T, R>defineCount(key, createResult));
+                        Aggregation.<K, T, R>defineCount(getKeyDefinition(), createResult));
         result.node.combiner = describeCombiner("countByKey", Long.class);
         return result.addFunctions(createResult);
     }
@@ -245,6 +268,27 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
         return new Node.Combiner(graph.formatSignature(kind, accumulatorType), accumulatorType);
     }
 
+    /** Returns the input of a new operator that calls the key function. See {@link SharedKeys}. */
+    GraphDataset<T> getRecords() {
+        Node countingNode = findCountingNode();
+        return countingNode == null
+                ? dataset
+                : new GraphDataset<>(graph, countingNode, dataset.type);
+    }
+
+    /** The new operator must read {@link #getRecords}, and have the result as its key calls. */
+    KeyCalls<K, T> createKeyCalls() {
+        return new KeyCalls<>(graph, shuffle, getKeyDefinition());
+    }
+
+    private KeyDefinition<K, T> getKeyDefinition() {
+        return findCountingNode() == null ? key : KeyCalls.ignoreCounts(key);
+    }
+
+    private @Nullable Node findCountingNode() {
+        return graph.findBranch() == null ? null : graph.sharedKeys.findCountingNode(shuffle);
+    }
+
     /** See {@link Node#addFunctions}. */
     GraphKeyedDataset<K, T> addFunctions(Object... functions) {
         shuffle.addFunctions(functions);
@@ -271,16 +315,23 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
             JoinDefinition<T, U, R> join) {
         GraphKeyedDataset<K, U> right = requireSameKeyType(other);
         if (right.isBroadcast) {
-            return dataset.addBroadcast(
-                            kind,
-                            right,
-                            resultType,
-                            BroadcastOperators.createJoin(key, right.key, join),
-                            new PartitionedLookup<T, K, U>(
-                                    right.key,
-                                    (record, keys) -> keys.emit(key.getKey().apply(record)),
-                                    join.usesOnlyRightKeys()))
-                    .addFunctions(shuffle.functions.toArray());
+            KeyCalls<K, T> calls = createKeyCalls();
+            GraphDataset<R> result =
+                    getRecords()
+                            .addBroadcast(
+                                    kind,
+                                    right,
+                                    resultType,
+                                    (context, output) ->
+                                            BroadcastOperators.createJoin(
+                                                            calls.getDefinition(), right.key, join)
+                                                    .createOperator(context, output),
+                                    new PartitionedLookup<T, K, U>(
+                                            right.key,
+                                            (record, keys) -> keys.emit(key.getKey().apply(record)),
+                                            join.usesOnlyRightKeys()));
+            result.node.keyCalls = calls;
+            return result.addFunctions(shuffle.functions.toArray());
         }
         JoinReader<K, T, U, R> reader = new JoinReader<>(key, right.key, join);
         // Only a single task per key can emit its results in a value order.

@@ -24,7 +24,7 @@ final class GraphScatter<T, B extends @Nullable Object> implements Branches<B> {
             Node node, Function<? super B, ? extends Dataset<?>> selectDataset) {}
 
     // Transient, because a function that captures this object does not depend on the graph.
-    private final transient Graph graph;
+    final transient Graph graph;
     private final transient List<T> items;
     private final transient List<String> names = new ArrayList<>();
     private final transient Function<? super T, B> defineBranch;

@@ -68,6 +68,7 @@ final class KeyReuse {
             producer = producer.parents.getFirst();
         }
         if (!canFuse(producer)
+                || producer.hasInternalKeys
                 || !hasOneConsumer(producer)
                 || ((Operation.Shuffle) producer.parents.getFirst().operation).key().keyType()
                         != operation.key().keyType()) {

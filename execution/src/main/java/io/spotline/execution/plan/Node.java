@@ -33,6 +33,10 @@ final class Node {
     @Nullable Combiner combiner;
     // For a lookup, the node with its table's key and value order.
     @Nullable Node tableShuffle;
+    // For an operator that calls the key function of a shuffle that it does not read.
+    @Nullable KeyCalls<?, ?> keyCalls;
+    // Whether the engine, and not the job, has chosen the keys of this keyed operator.
+    boolean hasInternalKeys;
     // For a step of a FileSink, the name of its output.
     @Nullable String outputName;
     // For pipe and pipeByKey.

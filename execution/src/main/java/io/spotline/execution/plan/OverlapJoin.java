@@ -2,7 +2,12 @@ package io.spotline.execution.plan;
 
 import io.spotline.api.Dataset;
 import io.spotline.api.Emitter;
+import io.spotline.api.FlatMapFunction;
 import io.spotline.api.KeyedDataset;
+import io.spotline.execution.operator.NarrowOperators;
+import io.spotline.execution.operator.Operator;
+import io.spotline.execution.operator.OperatorContext;
+import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.format.codec.Bytes;
 import io.spotline.format.codec.Codecs;
 import java.util.List;
@@ -35,8 +40,15 @@ record OverlapJoin<T, U, R>(
 
     record Candidate(Probe probe, Leaf leaf) {}
 
+    @FunctionalInterface
+    private interface TreeSearch<T, V> {
+        void emitResults(T row, List<byte[]> nodes, Emitter<V> output);
+    }
+
+    // Earlier plans can fuse the join of the leaves with the job's next keyed operator.
+    private static final int MIN_INTERNAL_KEYS_PLAN_VERSION = 6;
+
     <K> Dataset<R> addBroadcastJoin(GraphKeyedDataset<K, T> left, GraphKeyedDataset<K, U> right) {
-        Function<? super T, ? extends K> getLeftKey = left.key.getKey();
         Dataset<byte[]> tree =
                 sortRows(right)
                         .groupByKey(
@@ -47,15 +59,15 @@ record OverlapJoin<T, U, R>(
                                     cutLeaves(rows, builder::emitLeaf);
                                     builder.finishTree();
                                 });
-        return left.dataset.flatMapWithLookup(
-                keyByRow(tree, IntervalNodes::copyKeyRow, right),
-                resultType,
-                (row, table, output) ->
-                        emitMatches(row, table.getAll(getLeftKey.apply(row)), output));
+        return nameResult(
+                addLookup(
+                        left,
+                        keyByRow(tree, IntervalNodes::copyKeyRow, right),
+                        resultType,
+                        this::emitMatches));
     }
 
     <K> Dataset<R> addShuffledJoin(GraphKeyedDataset<K, T> left, GraphKeyedDataset<K, U> right) {
-        Function<? super T, ? extends K> getLeftKey = left.key.getKey();
         Dataset<Leaf> leaves =
                 sortRows(right)
                         .<byte[]>groupByKey(
@@ -73,36 +85,90 @@ record OverlapJoin<T, U, R>(
         Dataset<byte[]> tree =
                 keyByRow(bounds, Bounds::firstRow, right)
                         .groupByKey(byte[].class, (_, items, output) -> buildTree(items, output));
-        return left.dataset
-                .<K, byte[], Probe>flatMapWithLookup(
-                        keyByRow(tree, IntervalNodes::copyKeyRow, right),
-                        Probe.class,
-                        (row, table, output) ->
-                                emitProbes(row, table.getAll(getLeftKey.apply(row)), output))
-                .keyByLong(Probe::leafIndex)
-                .join(leaves.keyByLong(Leaf::index), Candidate.class, Candidate::new)
-                .flatMap(
-                        resultType,
-                        (candidate, output) -> {
-                            Probe probe = candidate.probe;
-                            T row = EmbeddedRecords.decodeRecord(leftSide.type, probe.row, 0);
-                            IntervalNodes.visitOverlaps(
-                                    List.of(),
-                                    candidate.leaf.node,
-                                    0,
-                                    probe.start,
-                                    probe.end,
-                                    createMatchVisitor(row, output));
-                        });
+        GraphDataset<Candidate> candidates =
+                addLookup(
+                                left,
+                                keyByRow(tree, IntervalNodes::copyKeyRow, right),
+                                Probe.class,
+                                this::emitProbes)
+                        .keyByLong(Probe::leafIndex)
+                        .join(leaves.keyByLong(Leaf::index), Candidate.class, Candidate::new);
+        candidates.node.hasInternalKeys =
+                candidates.graph.planVersion >= MIN_INTERNAL_KEYS_PLAN_VERSION;
+        return nameResult(
+                candidates
+                        .addNarrow(
+                                "flatMap",
+                                Operation.State.NONE,
+                                resultType,
+                                this::createPairOperator)
+                        .addFunctions(this));
     }
 
+    /** A candidate has many pairs, so a bad pair fails the job instead of rejecting it. */
+    private Operator<Candidate> createPairOperator(OperatorContext context, Operator<R> output) {
+        FlatMapFunction<Candidate, R> emitPairs =
+                (candidate, emitter) -> {
+                    Probe probe = candidate.probe;
+                    T row = EmbeddedRecords.decodeRecord(leftSide.type, probe.row, 0);
+                    try {
+                        IntervalNodes.visitOverlaps(
+                                List.of(),
+                                candidate.leaf.node,
+                                0,
+                                probe.start,
+                                probe.end,
+                                createMatchVisitor(row, emitter));
+                    } catch (Throwable cause) {
+                        throw context.recordFailure(row, cause);
+                    }
+                };
+        return NarrowOperators.createFlatMap(emitPairs)
+                .withRejection(OperatorContext.Rejection.FORBIDDEN)
+                .createOperator(context, output);
+    }
+
+    /** Names the node that calls {@link #function} after the job's operator. */
+    private Dataset<R> nameResult(GraphDataset<R> result) {
+        result.node.name = result.node.name.replaceFirst("\\w+", "overlapJoin");
+        return result;
+    }
+
+    private <K, V> GraphDataset<V> addLookup(
+            GraphKeyedDataset<K, T> left,
+            KeyedDataset<K, byte[]> tree,
+            Class<V> type,
+            TreeSearch<T, V> search) {
+        KeyCalls<K, T> calls = left.createKeyCalls();
+        GraphDataset<V> results =
+                left.getRecords()
+                        .flatMapWithLookup(
+                                tree,
+                                type,
+                                (row, table, output) ->
+                                        search.emitResults(
+                                                row, table.getAll(calls.getKey(row)), output));
+        results.node.keyCalls = calls;
+        return results;
+    }
+
+    /** {@link #cutLeaves} makes the counted call of {@code getStart}. */
     private <K> KeyedDataset<K, U> sortRows(GraphKeyedDataset<K, U> right) {
-        return right.orderValuesBy(Long.class, row -> rightSide.getStart.applyAsLong(row));
+        KeyCalls<K, U> calls = right.createKeyCalls();
+        GraphKeyedDataset<K, U> sorted =
+                right.addValueOrder(
+                        calls.createDefinition(),
+                        Long.class,
+                        row ->
+                                SideOutputCollector.callIgnoringCounts(
+                                        () -> rightSide.getStart.applyAsLong(row)));
+        sorted.shuffle.keyCalls = calls;
+        return sorted;
     }
 
     private <K, V> KeyedDataset<K, V> keyByRow(
             Dataset<V> items, Function<V, byte[]> getRow, GraphKeyedDataset<K, U> right) {
-        Function<? super U, ? extends K> getKey = right.key.getKey();
+        Function<? super U, ? extends K> getKey = KeyCalls.ignoreCounts(right.key).getKey();
         return items.keyBy(
                 right.key.keyType(),
                 item ->

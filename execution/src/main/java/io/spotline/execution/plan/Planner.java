@@ -89,10 +89,9 @@ final class Planner {
                                 .allMatch(consumer -> isReshuffling(consumer, node));
             }
         }
-        keyReuse =
-                new KeyReuse(
-                        nodes.stream().filter(this::leadsToOutput).toList(),
-                        node -> getPlan(node).consumers);
+        List<Node> usedNodes = nodes.stream().filter(this::leadsToOutput).toList();
+        keyReuse = new KeyReuse(usedNodes, node -> getPlan(node).consumers);
+        KeyCalls.markRepetitions(usedNodes);
     }
 
     /** Returns the stages in topological order. Without a limit, every table is broadcast. */

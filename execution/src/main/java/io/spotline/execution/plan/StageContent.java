@@ -22,6 +22,9 @@ final class StageContent {
         if (node.tableShuffle != null) {
             addSignature(node.tableShuffle.signature);
         }
+        if (node.keyCalls != null && node.keyCalls.isRepetition()) {
+            addSignature("repeated key calls");
+        }
         addFunctions(node, node.recordType, node.functions);
         if (node.command != null) {
             commandArguments.addAll(node.command.arguments());

@@ -31,8 +31,14 @@ import org.jspecify.annotations.Nullable;
  * results of consecutive ranges add up to that of an undivided task.
  */
 public final class SideOutputCollector {
-    private static final ThreadLocal<@Nullable SideOutputCollector> CURRENT = new ThreadLocal<>();
+    @FunctionalInterface
+    private interface CountSink {
+        void addCount(int counterIndex, long amount);
+    }
 
+    private static final ThreadLocal<@Nullable CountSink> CURRENT = new ThreadLocal<>();
+
+    private final CountSink countSink = this::addCount;
     private final TaskContext task;
     private final List<String> counterNames;
     private final @Nullable RejectsOutput rejectsOutput;
@@ -73,10 +79,9 @@ public final class SideOutputCollector {
 
     private record IndexedCounter(String name, int counterIndex) implements Counter {
         @Override
-        @SuppressWarnings("ReferenceEquality")
         public void add(long amount) {
-            SideOutputCollector collector = CURRENT.get();
-            if (collector == null) {
+            CountSink sink = CURRENT.get();
+            if (sink == null) {
                 throw new IllegalStateException(
                         ("The counter \"%s\" cannot count each record once here. Use it in a function that"
                                         + " processes records, on the thread that calls the function; not in Job.define,"
@@ -84,14 +89,19 @@ public final class SideOutputCollector {
                                         + " functions up to withHeaders")
                                 .formatted(name));
             }
-            if (!collector.isInRange) {
-                return;
-            }
-            if (collector.taskThread == Thread.currentThread()) {
-                collector.taskThreadCounts[counterIndex] += amount;
-            } else {
-                collector.otherThreadCounts.addAndGet(counterIndex, amount);
-            }
+            sink.addCount(counterIndex, amount);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void addCount(int counterIndex, long amount) {
+        if (!isInRange) {
+            return;
+        }
+        if (taskThread == Thread.currentThread()) {
+            taskThreadCounts[counterIndex] += amount;
+        } else {
+            otherThreadCounts.addAndGet(counterIndex, amount);
         }
     }
 
@@ -100,8 +110,17 @@ public final class SideOutputCollector {
      */
     public static <T> T callWithCollector(
             @Nullable SideOutputCollector collector, Supplier<T> action) {
-        SideOutputCollector previous = CURRENT.get();
-        CURRENT.set(collector);
+        return callWithSink(collector == null ? null : collector.countSink, action);
+    }
+
+    /** Runs {@code action}, which repeats a counted call, with counters that add nothing. */
+    public static <T> T callIgnoringCounts(Supplier<T> action) {
+        return callWithSink((_, _) -> {}, action);
+    }
+
+    private static <T> T callWithSink(@Nullable CountSink sink, Supplier<T> action) {
+        CountSink previous = CURRENT.get();
+        CURRENT.set(sink);
         try {
             return action.get();
         } finally {

@@ -8,7 +8,9 @@ import static io.spotline.execution.operator.OperatorFixtures.keyRows;
 import static io.spotline.execution.operator.OperatorFixtures.listIds;
 import static io.spotline.execution.operator.OperatorFixtures.pickOne;
 import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.api.ComparedByAccessor;
 import io.spotline.api.Dataset;
 import io.spotline.api.KeyedDataset;
 import io.spotline.execution.TestJobs.Result;
@@ -18,6 +20,7 @@ import io.spotline.execution.operator.OperatorFixtures.Row;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -159,5 +162,27 @@ class AggregationTest {
                 SequenceHash::appendHash,
                 Long.class,
                 (_, sequence) -> sequence.hash);
+    }
+
+    record Name(@ComparedByAccessor String text) {
+        @Override
+        public String text() {
+            return text.toLowerCase(Locale.ROOT);
+        }
+    }
+
+    @Test
+    void distinctKeepsTheFieldsThatAnAccessorHides() throws Exception {
+        List<Name> names = List.of(new Name("Alpha"), new Name("ALPHA"), new Name("Beta"));
+
+        Result result =
+                runAtBothBudgets(
+                        pipeline ->
+                                createDataset(pipeline, Name.class, names, 2)
+                                        .distinct()
+                                        .writeText("names", Name::toString));
+
+        assertThat(result.getLines("names"))
+                .containsExactlyInAnyOrder("Name[text=Alpha]", "Name[text=Beta]");
     }
 }

@@ -104,6 +104,16 @@ class MappedTableTest {
         assertThat(reservedBytes).isZero();
     }
 
+    /** The splits decide the rounding of a parallel sum. */
+    @Test
+    void splitsItsValuesLikeAListOnTheHeap() throws Exception {
+        List<Long> values =
+                buildTable().openView(createTask()).findValues(keyEncoder.encodeKey(0L));
+
+        assertThat(values.spliterator().trySplit().estimateSize())
+                .isEqualTo(List.copyOf(values).spliterator().trySplit().estimateSize());
+    }
+
     private Runnable reserveBytes(long byteCount, Runnable evictor) {
         this.evictor = evictor;
         reservedBytes += byteCount;

@@ -3,10 +3,13 @@ package io.spotline.execution.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.spotline.api.Sketches;
 import io.spotline.execution.TestJobs;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApproximateAggregatesTest {
     @Test
@@ -78,5 +81,11 @@ class ApproximateAggregatesTest {
         assertThat(result.getLines("quantiles"))
                 .containsExactlyInAnyOrder(
                         "0 [0.0, 48.0, 98.0]", "1 [-98816.0, -50944.0, -1000.0]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {Double.MIN_VALUE, 1e-312, -5.1e-311, 1.9e-308, Double.MIN_NORMAL})
+    void keepsThePrecisionOfSubnormalValues(double value) {
+        assertThat(Sketches.getQuantileCell(value) / value).isBetween(0.992, 1.0);
     }
 }

@@ -2,12 +2,19 @@ package io.spotline.execution.plan;
 
 import static io.spotline.execution.TestJobs.createDataset;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.spotline.api.Dataset;
+import io.spotline.api.Job;
 import io.spotline.api.KeyedDataset;
+import io.spotline.api.MalformedRecordException;
+import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
+import io.spotline.protocol.message.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,6 +119,61 @@ class OverlapJoinTest {
         assertThat(result.getLines("pairs"))
                 .containsExactlyInAnyOrder(
                         "a1 null", "b1 b3", "b1 b4", "b2 b3", "b2 b4", "null c1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsForABadPairInsteadOfSkippingItsNeighbors(boolean isBroadcast) {
+        Job job =
+                pipeline -> {
+                    pipeline.allowBadRecords(10, "rejects");
+                    KeyedDataset<Long, Long> right = pipeline.range(10).keyByLong(_ -> 0);
+                    joinPoints(
+                                    pipeline.range(10)
+                                            .filter(number -> number == 7)
+                                            .keyByLong(_ -> 0),
+                                    isBroadcast ? right.broadcast() : right,
+                                    (_, _) -> {
+                                        throw new MalformedRecordException("bad pair");
+                                    })
+                            .writeTsv("pairs");
+                };
+
+        Failure failure =
+                catchThrowableOfType(
+                                TaskFailedException.class,
+                                () -> TestJobs.runJob(job, TestJobs.LARGE_BUDGET))
+                        .getFailure();
+
+        assertThat(failure.getMessage()).isEqualTo("bad pair");
+        assertThat(failure.getOperatorName()).startsWith("overlapJoin at OverlapJoinTest");
+        assertThat(failure.getInput()).endsWith("7");
+    }
+
+    @Test
+    void shufflesItsResultsAgainDespiteUnchangedKeys() throws Exception {
+        TestJobs.Result result =
+                TestJobs.runAtBothBudgets(
+                        pipeline ->
+                                joinPoints(
+                                                pipeline.range(900).keyByLong(n -> n % 3 + 100),
+                                                pipeline.range(900).keyByLong(n -> n % 3 + 100),
+                                                (left, _) -> left)
+                                        .keyByLong(n -> n % 3 + 100)
+                                        .withUnchangedKeys()
+                                        .countByKey(Long.class, (_, count) -> count)
+                                        .writeTsv("counts"));
+
+        assertThat(result.getLines("counts")).containsExactly("300", "300", "300");
+    }
+
+    /** Joins the equal numbers of each key. */
+    static Dataset<Long> joinPoints(
+            KeyedDataset<Long, Long> left,
+            KeyedDataset<Long, Long> right,
+            BinaryOperator<Long> function) {
+        return left.overlapJoin(
+                right, n -> n, n -> n + 1, n -> n, n -> n + 1, Long.class, function);
     }
 
     /** Has empty, reversed, unbounded and equal intervals. */

@@ -47,6 +47,11 @@ public final class Codecs {
         return (Codec<T>) KEY_CODECS.get(type);
     }
 
+    /** Returns whether the bytes of {@link #getKeyEncoder} can decode to another value. */
+    public static boolean hasLossyKeyEncoding(Class<?> type) {
+        return usesAccessor(DataType.analyzeType(type));
+    }
+
     static Codec<?> createKeyCodec(DataType dataType) {
         return switch (dataType) {
             case DataType.Sequence(DataType element) -> new ListCodec<>(createKeyCodec(element));
