@@ -157,6 +157,19 @@ final class JobScatters {
         return hasChangedSharedState;
     }
 
+    /**
+     * Returns whether a second definition captures other values than {@code plan}, as with a random
+     * salt. A change of a shared object in between would show in the repeated digests.
+     */
+    private boolean differsInEachDefinition(int branchIndex, BranchPlan plan) {
+        BranchPlan secondPlan = planBranch(branchIndex);
+        BranchDigests digests = digestBranch(plan);
+        BranchDigests secondDigests = digestBranch(secondPlan);
+        return BranchValues.differInValues(digests, secondDigests)
+                && digests.equals(digestBranch(plan))
+                && secondDigests.equals(digestBranch(secondPlan));
+    }
+
     private BranchDigests digestBranch(BranchPlan plan) {
         return (values == null ? BranchDigests.newBuilder() : values.digestValues(plan.operators()))
                 .setPlanDigest(plan.planDigest())
@@ -179,7 +192,9 @@ final class JobScatters {
         BranchDigests digests = digestBranch(plan);
         if (digests.getPlanDigest() != task.getDigests().getPlanDigest()
                 || (BranchValues.differInValues(digests, task.getDigests())
-                        && !(hasStartedTask && canBeChangedByTask(plan, digests)))) {
+                        && (!hasStartedTask
+                                || !canBeChangedByTask(plan, digests)
+                                || differsInEachDefinition(task.getBranchIndex(), plan)))) {
             throw new IllegalArgumentException(
                     ("The branch \"%s\" has other operators or captures other values on a worker than at submission."
                                     + " defineBranch must depend only on its item and on what Job.define has computed, and must have no side effect")

@@ -25,12 +25,13 @@ class BranchDefinitionTest {
             Map<Long, Long> memo = new ConcurrentHashMap<>();
             Dataset<Long> shared = pipeline.range(1).map(Long.class, row -> SHARED).repartition();
             pipeline.scatter(List.of("a"), name -> name, String.class, name -> {
-                String threshold = callUnchecked(() -> Files.readString(Path.of("EDIT")));
+                String threshold = THRESHOLD;
                 return shared.map(String.class, row -> threshold + memo.get(row));
             }).writeText("out", line -> line);
             """;
 
     @TempDir Path directory;
+    private String thresholdExpression = "callUnchecked(() -> Files.readString(Path.of(\"EDIT\")))";
 
     /** Returns the reasons for which results must not be saved. */
     private List<String> runJob(String sharedExpression, String workerThreshold) throws Exception {
@@ -39,7 +40,9 @@ class BranchDefinitionTest {
                 EditedJobs.buildJar(
                         directory,
                         "",
-                        DEFINITION.replace("SHARED", sharedExpression),
+                        DEFINITION
+                                .replace("SHARED", sharedExpression)
+                                .replace("THRESHOLD", thresholdExpression),
                         file.toString());
         StageGraph graph;
         try (ObjectStore store = ObjectStores.createDefault();
@@ -77,6 +80,15 @@ class BranchDefinitionTest {
     @Test
     void otherValueFailsTheJob() {
         assertThatThrownBy(() -> runJob("row", "30"))
+                .isInstanceOf(TaskFailedException.class)
+                .hasMessageContaining("captures other values");
+    }
+
+    @Test
+    void randomValueFailsTheJobEvenAfterATaskHasChangedASharedObject() {
+        thresholdExpression = "\"EDIT\" + UUID.randomUUID()";
+
+        assertThatThrownBy(() -> runJob("memo.computeIfAbsent(row, key -> key)", "10"))
                 .isInstanceOf(TaskFailedException.class)
                 .hasMessageContaining("captures other values");
     }
