@@ -1,9 +1,11 @@
 package io.spotline.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.DOUBLE;
 
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.CacheMiss;
+import io.spotline.protocol.message.CacheReport;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.system.jobs.JointCallsJob;
@@ -102,6 +104,21 @@ class CacheFreshnessIT {
         runs.options.setRerunStages(0, "call");
         assertThat(listMissedNames(runs.runJob("a", "a\nold\n")))
                 .containsExactly("sample", "joint");
+    }
+
+    @Test
+    void countsTheExpiryFromTheEndOfTheJob(@TempDir Path directory) throws Exception {
+        CachedRuns runs = new CachedRuns(directory, "renewed");
+        runs.options.setCacheTtlSeconds(3600);
+
+        JobReport report = runs.runJob("a", "a\nold\n");
+
+        assertThat(cluster.client.listCaches().getCachesList())
+                .filteredOn(cache -> cache.getName().equals("renewed"))
+                .singleElement()
+                .extracting(CacheReport::getExpiryEpochSeconds, DOUBLE)
+                .isGreaterThan(
+                        report.getSubmittedEpochSeconds() + report.getWallSeconds() / 2 + 3600);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.spotline.coordinator.cache;
 
+import com.google.common.math.LongMath;
 import io.spotline.coordinator.access.Caller;
 import io.spotline.coordinator.cache.StoredCache.Descriptor;
 import io.spotline.coordinator.metadata.StoreLayout;
@@ -11,11 +12,13 @@ import io.spotline.protocol.message.CacheList;
 import io.spotline.protocol.message.CacheUse;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -103,7 +106,7 @@ public final class CacheCatalog {
     private void deleteExpiredDescriptors(String name, long nowMicros)
             throws IOException, InterruptedException {
         long generation = leader.getState().getCacheGeneration(name);
-        if (getCache(name, generation).readUses().stream()
+        if (readUses(getCache(name, generation)).stream()
                 .anyMatch(use -> use.getExpiryMicros() <= nowMicros && !isActive(use, nowMicros))) {
             // The next collection deletes their data.
             var _ = deleteUnusedDescriptors(name, generation);
@@ -130,7 +133,7 @@ public final class CacheCatalog {
         CacheList.Builder list = CacheList.newBuilder();
         for (String name : listNames()) {
             StoredCache cache = getCache(name, leader.getState().getCacheGeneration(name));
-            List<CacheUse> uses = cache.readUses();
+            List<CacheUse> uses = readUses(cache);
             if (!uses.isEmpty()) {
                 List<Descriptor> descriptors = cache.listDescriptors();
                 list.addCachesBuilder()
@@ -226,7 +229,7 @@ public final class CacheCatalog {
         useLock.lock();
         try {
             List<String> dataIds = cache.listDataIds();
-            List<CacheUse> uses = cache.readUses();
+            List<CacheUse> uses = saveEnds(cache);
             long nowMicros = leader.getClock().getNowMicros();
             EntrySelection selection =
                     new EntrySelection(uses, use -> isActive(use, nowMicros), nowMicros);
@@ -255,6 +258,41 @@ public final class CacheCatalog {
         } finally {
             useLock.unlock();
         }
+    }
+
+    private List<CacheUse> readUses(StoredCache cache) throws IOException {
+        return cache.readUses().stream().map(this::applyEnd).toList();
+    }
+
+    /** Like {@link #readUses}, and stores the ends, because the state forgets old jobs. */
+    private List<CacheUse> saveEnds(StoredCache cache) throws IOException {
+        List<CacheUse> uses = new ArrayList<>();
+        for (CacheUse stored : cache.readUses()) {
+            CacheUse use = applyEnd(stored);
+            if (use.getHasEnded() != stored.getHasEnded()) {
+                cache.writeUse(use);
+            }
+            uses.add(use);
+        }
+        return uses;
+    }
+
+    /** A job uses its entries until it ends, so their time to live counts from then. */
+    private CacheUse applyEnd(CacheUse use) {
+        return leader.getState()
+                .findJob(use.getJobId())
+                .filter(_ -> !use.getHasEnded())
+                .flatMap(job -> job.findRecord(RecordCase.JOB_ENDED))
+                .map(end -> Math.max(0, end.getTimeMicros() - use.getTimeMicros()))
+                .map(
+                        durationMicros ->
+                                use.toBuilder()
+                                        .setHasEnded(true)
+                                        .setExpiryMicros(
+                                                LongMath.saturatedAdd(
+                                                        use.getExpiryMicros(), durationMicros))
+                                        .build())
+                .orElse(use);
     }
 
     private boolean isActive(CacheUse use, long nowMicros) {
