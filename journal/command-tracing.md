@@ -159,3 +159,5 @@ workers that install their tools at boot. No list of directories helps either:
 So a file counts by its content, and the guarantees state the assumption. A time that differs between workers makes the command nondeterministic anyway, which a rebuild or the repeated batch reports.
 
 An absent path is stored as text, unlike one that a Java library tests. `explain` names the program that has appeared on the `PATH`, and a command must use a secret as a path outside its working directory to store it.
+
+Release 0.6.0 changed the rules for [times](bugs/times-are-not-dependencies.md), [absent paths](bugs/secret-path-is-stored-as-text.md) and [the moment of the check](bugs/dependencies-are-confirmed-too-early.md).
