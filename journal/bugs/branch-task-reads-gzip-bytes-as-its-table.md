@@ -14,5 +14,8 @@ BAM file, and waiting for the store counted as hanging. A reviewer (a model) fou
 - **Tests:** `LargeGzipIT.dividedRangesOfABranchReadTheirLookupTableAndTheStoreOnce`, `TaskStagesTest` and `DeniedAccessIT`. With two workers the first gave right values on 0.5.0, because
   both had cached the table; it now has a worker whose first attempt is a divided range.
 
+The script of the store's outage still failed after that, and so did its control without a branch. A worker notices a silent store only after 20 s, so a shorter
+`--idle-timeout` expired first. An attempt's time in a read from S3 now never counts as hanging (`HangingTaskIT.countsNoWaitOfABranchForTheStoreAsHanging`).
+
 `TestJobs.runAtBothBudgets` now also runs each operator test inside a branch, divided and with spills. That found no further bug in the engine.
 It did find the same mistake in the tests' own `RandomlyDividedJob`, which counted a template's inputs.

@@ -1,13 +1,18 @@
 package io.spotline.system;
 
 import static io.spotline.system.jobs.SlowFunctionJob.WORK_SECONDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.api.Job;
+import io.spotline.cli.cluster.LocalCluster;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.Failure;
+import io.spotline.system.jobs.LargeGzipJob;
 import io.spotline.system.jobs.ShellPipeJob;
 import io.spotline.system.jobs.SlowFunctionJob;
+import io.spotline.testbed.store.FaultRule;
+import io.spotline.testsupport.Conditions;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +84,39 @@ class HangingTaskIT extends WorkerFaultFixture {
         assertThat(awaitFailure(blockedJobId).getMessage())
                 .contains("SlowFunctionJob.blockForever", "--idle-timeout");
         assertThat(awaitFailure(undefinedJobId).getStackTrace()).contains("SlowFunctionJob.define");
+    }
+
+    @Test
+    void countsNoWaitOfABranchForTheStoreAsHanging() throws Exception {
+        startCluster("--memory=512m", "--fetch-budget=1m");
+        String inputUri = "s3://" + LocalCluster.BUCKET_NAME + "/input/lines";
+        cluster.store.putBytes(
+                inputUri, ("0\t" + "x".repeat(1000) + "\n").repeat(1000).getBytes(UTF_8));
+        String jobId = submitHeldSource(inputUri);
+
+        cluster.awaitState(
+                submitCommand("sleep 7; cat", 1, "--idle-timeout=1m"), JobStates.COMPLETED);
+        releaseUpload();
+
+        cluster.awaitState(jobId, JobStates.COMPLETED);
+        assertThat(readJobLog(jobId)).noneMatch(message -> message.contains("hangs"));
+    }
+
+    /** Returns once the store holds the read that follows the submission's and the prefetch. */
+    private String submitHeldSource(String inputUri) throws Exception {
+        cluster.storeFaults.addRule(
+                FaultRule.createRule("GET", "input/lines", FaultRule.Action.HOLD_BEFORE)
+                        .withSkip(2)
+                        .withCount(Integer.MAX_VALUE));
+        String jobId =
+                submitJob(
+                        LargeGzipJob.BranchWithLookup.class,
+                        "--input=" + inputUri,
+                        "--arg=count=1",
+                        "--arg=control=" + directory,
+                        "--record-timeout=4s");
+        cluster.storeFaults.awaitHeldRequest(Conditions.TIMEOUT);
+        return jobId;
     }
 
     @Test

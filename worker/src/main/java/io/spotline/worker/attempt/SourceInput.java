@@ -27,6 +27,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,9 @@ final class SourceInput {
     private volatile @Nullable IOException failure;
     private boolean isReleased;
 
+    /** Includes the reads of a second pass. */
+    private final AtomicInteger pendingS3ReadCount;
+
     // Guarded by this.
     private long waitNanos;
     private long lastWaitEndNanos = System.nanoTime();
@@ -68,6 +72,7 @@ final class SourceInput {
     /** Reserves up to {@code maxPrefetchBytes}. The kernel already reads ahead in local files. */
     SourceInput(TaskServices services, WorkerJob job, TaskSpec spec, long maxPrefetchBytes) {
         store = services.store();
+        pendingS3ReadCount = new AtomicInteger();
         memory = services.fetchContext().memory();
         readCounter = job.getSourceReads();
         checkpointUri = job.getDefinition().getCheckpointUri();
@@ -89,6 +94,7 @@ final class SourceInput {
     /** Creates the input of a second pass, which shares what {@code original} has on disk. */
     SourceInput(SourceInput original) {
         store = original.store;
+        pendingS3ReadCount = original.pendingS3ReadCount;
         memory = original.memory;
         readCounter = original.readCounter;
         checkpointUri = original.checkpointUri;
@@ -216,6 +222,11 @@ final class SourceInput {
         return stream;
     }
 
+    /** Such a read ends at the client's own timeout, unlike one on a blocked mount. */
+    boolean isWaitingForS3() {
+        return pendingS3ReadCount.get() > 0;
+    }
+
     /** Returns the time that the task has spent in reads beyond the prefetched ranges. */
     synchronized long getWaitMicros() {
         return TimeUnit.NANOSECONDS.toMicros(waitNanos);
@@ -293,6 +304,8 @@ final class SourceInput {
                 return length == 0 ? 0 : -1;
             }
             long startNanos = System.nanoTime();
+            int requestCount = StorageUris.isS3Uri(object.uri()) ? 1 : 0;
+            pendingS3ReadCount.addAndGet(requestCount);
             try {
                 int byteCount =
                         store.readPinned(objects -> readRemainder(objects, target, offset, length));
@@ -304,6 +317,8 @@ final class SourceInput {
                     failure = e;
                 }
                 throw e;
+            } finally {
+                pendingS3ReadCount.addAndGet(-requestCount);
             }
         }
 

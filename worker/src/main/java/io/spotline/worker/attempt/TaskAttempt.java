@@ -185,7 +185,7 @@ public final class TaskAttempt
         if (computation.pollActivity() || inputs.pollActivity()) {
             job.reportEvent(WorkerEvent.newBuilder().setActiveAttemptId(spec.getAttemptId()));
             hangDetector.resetTimeouts();
-        } else if (findJobThread() == null) {
+        } else if (findJobThread() == null || inputs.getSource().isWaitingForS3()) {
             hangDetector.resetTimeouts();
         } else {
             hangDetector.addInactiveTime(interval, context.log().getLineCount());
