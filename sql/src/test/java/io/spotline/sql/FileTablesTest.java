@@ -4,32 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The table functions and COPY. */
-class FileTablesTest {
-    @TempDir private Path directory;
-    private QueryChecker checker;
-
-    @BeforeEach
-    void createChecker() throws Exception {
-        checker = new QueryChecker(directory);
-    }
-
-    @AfterEach
-    void closeChecker() throws Exception {
-        checker.close();
-    }
+class FileTablesTest extends CheckerFixture {
 
     @ParameterizedTest
     @ValueSource(

@@ -4,34 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A conversion of text is exact or fails, and so is the match of a name. */
-class TextTablesTest {
+class TextTablesTest extends CheckerFixture {
     private static final int SAMPLED_FILE_COUNT = 8;
-
-    @TempDir private Path directory;
-    private QueryChecker checker;
-
-    @BeforeEach
-    void createChecker() throws Exception {
-        checker = new QueryChecker(directory);
-    }
-
-    @AfterEach
-    void closeChecker() throws Exception {
-        checker.close();
-    }
 
     private void writeCsvFiles(String sampledContent, String lastContent) throws Exception {
         for (int index = 0; index <= SAMPLED_FILE_COUNT; index++) {
@@ -94,6 +77,21 @@ class TextTablesTest {
     void readsThreeDecimalsAsAFractionIfAnotherValueHasOne() throws Exception {
         Files.writeString(directory.resolve("a.csv"), "x;y\n1.200;1.200\n10.25;900\n");
         assertThat(queryCsv("*", "")).containsExactly("[1.2,\"1.200\"]", "[10.25,\"900\"]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NA", "n/a", "NULL", "."})
+    void refusesToReadNumbersBesideAnUndeclaredNullMarker(String marker) throws Exception {
+        Files.writeString(
+                directory.resolve("a.csv"),
+                "id,x,code\n1,9,EU\n2,10,%1$s\n3,%1$s,7\n".formatted(marker));
+        String option = "nullstr => '%s'".formatted(marker);
+        assertThatThrownBy(() -> queryCsv("max(x)", "")).hasMessageContaining(option);
+        assertThat(queryCsv("max(id), count(code)", "")).containsExactly("[3,3]");
+        assertThat(
+                        checker.queryLines(
+                                "SELECT max(x) FROM read_csv('ROOT/a.csv', %s)".formatted(option)))
+                .containsExactly("[10]");
     }
 
     @Test

@@ -49,6 +49,8 @@ final class CsvTables {
     // 2310009E13 is the name of a gene.
     private static final Pattern NAME_WITH_EXPONENT = Pattern.compile("[1-9]\\d+[eE]\\d+");
 
+    private static final Pattern USUAL_NULL_MARKER = Pattern.compile("(?i)NA|#?N/A|NULL|\\\\N|\\.");
+
     record Sample(String text, boolean isComplete) {
         boolean hasRows() {
             return !isComplete || text.strip().lines().skip(1).findAny().isPresent();
@@ -59,6 +61,7 @@ final class CsvTables {
     private final Map<String, SqlType> typesByName = new LinkedHashMap<>();
     // The values that are numbers only if their column has other numbers, by column.
     private final Map<String, List<String>> ambiguousValuesByName = new HashMap<>();
+    private final Map<String, String> undeclaredMarkersByName = new HashMap<>();
     private long sampledRowCount;
     private List<String> firstRow = List.of();
     private boolean hasEmptyRow;
@@ -95,6 +98,7 @@ final class CsvTables {
                                 separator, hasHeader, nullMarker.orElse(""), skipsEmptyRows));
         samples.forEach(tables::addSample);
         tables.addAmbiguousValues();
+        tables.addUndeclaredMarkers();
         if (!arguments.options().containsKey("header") && !tables.hasEvidentHeader()) {
             throw new QueryException(
                     "the first line could be data: %.100s; add header => true if it has the column names, and otherwise header => false"
@@ -128,7 +132,8 @@ final class CsvTables {
             if (name.isEmpty()
                     || name.equals(format.nullMarker())
                     || type == Scalar.VARCHAR
-                    || type == Scalar.UNKNOWN) {
+                    || type == Scalar.UNKNOWN
+                    || type instanceof SqlType.Unreadable) {
                 continue;
             }
             if (TextTypes.widenType(type, name) != Scalar.VARCHAR) {
@@ -289,6 +294,8 @@ final class CsvTables {
         String text = markedField.substring(1).strip();
         if (text.isEmpty() || markedField.equals(" " + format.nullMarker())) {
             return;
+        } else if (!isQuoted(markedField) && USUAL_NULL_MARKER.matcher(text).matches()) {
+            undeclaredMarkersByName.putIfAbsent(name, text);
         } else if (hasGroupedDigits(text) || NAME_WITH_EXPONENT.matcher(text).matches()) {
             ambiguousValuesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(text);
         } else {
@@ -318,6 +325,20 @@ final class CsvTables {
                                                                 type,
                                                                 TextTypes::widenType,
                                                                 (first, _) -> first)
+                                                : Scalar.VARCHAR));
+    }
+
+    /** As text, numbers would sort wrongly, and as null, a marker could lose its meaning. */
+    private void addUndeclaredMarkers() {
+        undeclaredMarkersByName.forEach(
+                (name, marker) ->
+                        typesByName.computeIfPresent(
+                                name,
+                                (_, type) ->
+                                        type.isNumeric()
+                                                ? new SqlType.Unreadable(
+                                                        "it has numbers and %1$s; add nullstr => '%1$s' if that is null, and otherwise all_varchar => true"
+                                                                .formatted(marker))
                                                 : Scalar.VARCHAR));
     }
 
