@@ -35,19 +35,24 @@ public final class ColumnNames {
         return matches.stream().findFirst();
     }
 
-    /**
-     * Returns the {@code names} that equal the component's, or else those that differ only in case
-     * and, without a {@link ColumnName}, in punctuation. The exact name of another component never
-     * matches.
-     */
+    /** Returns the {@code names} that equal the component's, or else the similar ones. */
     static List<String> listMatches(RecordComponent component, List<String> names) {
         String name = getName(component);
-        if (names.contains(name)) {
-            return names.stream().filter(name::equals).toList();
-        }
+        return names.contains(name)
+                ? names.stream().filter(name::equals).toList()
+                : listSimilarNames(component, names);
+    }
+
+    /**
+     * Returns the {@code names} that differ from the component's at most in case and, without a
+     * {@link ColumnName}, in punctuation. The exact name of another component never matches.
+     */
+    static List<String> listSimilarNames(RecordComponent component, List<String> names) {
+        String name = getName(component);
         Set<String> componentNames =
                 Stream.of(component.getDeclaringRecord().getRecordComponents())
                         .map(ColumnNames::getName)
+                        .filter(other -> !other.equals(name))
                         .collect(Collectors.toSet());
         Predicate<String> isSimilar =
                 component.isAnnotationPresent(ColumnName.class)

@@ -4,6 +4,7 @@ import static java.lang.invoke.MethodType.methodType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.api.ByteFields;
+import io.spotline.api.ColumnName;
 import io.spotline.api.Fields;
 import io.spotline.api.MalformedRecordException;
 import java.io.UncheckedIOException;
@@ -69,7 +70,7 @@ final class RowParser<T> {
     }
 
     /**
-     * Returns the index in {@code header} of each component, by {@link ColumnNames#listMatches}.
+     * Returns the index in {@code header} of each component, by the rules of {@link ColumnNames}.
      */
     int[] findFieldIndexes(List<String> header) {
         RecordComponent[] components = type.getRecordComponents();
@@ -79,7 +80,11 @@ final class RowParser<T> {
         for (int index = 0; index < fieldIndexes.length; index++) {
             String name = ColumnNames.getName(components[index]);
             List<String> names = header.contains(name) ? header : strippedNames;
-            List<String> matches = ColumnNames.listMatches(components[index], names);
+            // Only an explicit name selects one of several similar columns.
+            List<String> matches =
+                    components[index].isAnnotationPresent(ColumnName.class)
+                            ? ColumnNames.listMatches(components[index], names)
+                            : ColumnNames.listSimilarNames(components[index], names);
             fieldIndexes[index] = matches.isEmpty() ? -1 : names.indexOf(matches.getFirst());
             if (matches.isEmpty() && SECTION_TITLE.matcher(header.getFirst()).lookingAt()) {
                 throw new MalformedRecordException(
