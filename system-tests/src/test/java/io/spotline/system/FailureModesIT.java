@@ -7,12 +7,16 @@ import static io.spotline.testsupport.FileFaults.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.StageReport;
 import io.spotline.storage.manifest.OutputLayout;
+import io.spotline.storage.output.OutputPublisher;
+import io.spotline.storage.output.OutputReader;
 import io.spotline.system.jobs.DeepChainJob;
 import io.spotline.system.jobs.GatedJob;
+import io.spotline.system.jobs.NamedFilesJob;
 import io.spotline.system.jobs.SkewedJob;
 import io.spotline.testbed.store.FaultRule;
 import io.spotline.testbed.store.FaultRule.Action;
@@ -23,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,20 +151,44 @@ class FailureModesIT {
 
     @Test
     void completesJobWhosePartIsMovedAsSoonAsTheManifestExists() throws Exception {
+        assertMoveEndsJobIn(
+                JobStates.COMPLETED,
+                () -> cluster.submitJob(NamedFilesJob.class, Map.of(), OUTPUT_URI));
+    }
+
+    /** The store looks the same as after a deletion of all parts before the PUT. */
+    @Test
+    void keepsTheManifestOfAJobThatFailsBecauseItsOnlyPartIsMoved() throws Exception {
+        assertMoveEndsJobIn(JobStates.FAILED, () -> cluster.submitGatedJob("lineage"));
+    }
+
+    /** Moves the first file away before the leader has the reply to its PUT, and later back. */
+    private void assertMoveEndsJobIn(String expectedState, Callable<String> submitJob)
+            throws Exception {
         startCluster();
         cluster.storeFaults.addRule(
                 FaultRule.createRule("PUT", "_manifest\\.json$", FaultRule.Action.HOLD_AFTER));
-        String jobId = cluster.submitGatedJob("lineage");
+        String jobId = submitJob.call();
         cluster.storeFaults.awaitHeldRequest(Conditions.TIMEOUT);
-        String partUri = cluster.store.listObjects(OUTPUT_URI + "/_parts/").getFirst().uri();
+        String partUri =
+                OUTPUT_URI
+                        + "/"
+                        + new OutputReader(cluster.store)
+                                .readManifest(OUTPUT_URI)
+                                .files()
+                                .getFirst()
+                                .object();
         byte[] part = cluster.store.readBytes(partUri);
 
         cluster.store.deleteObject(partUri);
         cluster.storeFaults.releaseAllRequests();
 
-        cluster.awaitState(jobId, JobStates.COMPLETED);
+        cluster.awaitState(jobId, expectedState);
         cluster.store.putBytes(partUri, part);
-        cluster.awaitCorrectOutput(jobId);
+        assertThat(
+                        new OutputPublisher(cluster.store)
+                                .holdsIntactOutput(OUTPUT_URI, Identifiers.parseId(jobId)))
+                .isTrue();
     }
 
     @Test
