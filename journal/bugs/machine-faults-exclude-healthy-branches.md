@@ -16,7 +16,7 @@
   - Counting every failed lookup fails each job: a Python traceback alone makes dozens that no successful run has.
   - Requiring a success between two failures would make a damaged sample wait for unrelated branches, and is impossible for the last one.
   - One short list remains, of exception types such as `OutOfMemoryError` and `ModuleNotFoundError`. A JVM at its own heap limit, or Python with its cached listings, makes no failing call. The list can only prevent an exclusion.
-- Wrong guess: that ENOSPC always means a full disk. Node gets it from `pkey_alloc` at each start.
+- Wrong guesses: that ENOSPC always means a full disk (Node gets it from `pkey_alloc` at each start), and that a control needs no copy (a reused Python interpreter excused its own faults).
 - Cost: With `--max-failed-branches`, a command's first access to each path costs one more `stat`. Retries are as slow as [`withoutTracing()`](killed-process-output-is-committed.md), and a damaged sample can take two more attempts.
   Where ptrace is denied, and on AArch64, a failed command fails the job. 100 consecutive damaged samples of 200 take 7 s instead of over 120 s.
 - Limit: After a control has succeeded, a branch is still excluded for a fault that leaves none of these traces, such as an unchecked exception without a cause from a client library. A local run does not wait for a control.

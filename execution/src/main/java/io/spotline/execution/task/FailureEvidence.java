@@ -29,7 +29,7 @@ public final class FailureEvidence {
                 new OperatorKey(task.getTask().getBranch().getTemplateIndex(), operatorName);
         FaultLog earlierLog = lastLogsByOperator.put(key, log);
         if (earlierLog != null && earlierLog.observesResults() && earlierDoubt.isEmpty()) {
-            earlierDoubt = earlierLog.findDoubt(getControls().get(key));
+            earlierDoubt = earlierLog.findDoubt(getControl(key));
         }
     }
 
@@ -42,20 +42,21 @@ public final class FailureEvidence {
                                         entry ->
                                                 entry
                                                         .getValue()
-                                                        .findDoubt(
-                                                                getControls().get(entry.getKey()))
+                                                        .findDoubt(getControl(entry.getKey()))
                                                         .stream())
                                 .findFirst());
     }
 
     synchronized void recordSuccess() {
-        if (!lastLogsByOperator.isEmpty()) {
-            getControls().putAll(lastLogsByOperator);
-        }
+        lastLogsByOperator.forEach((key, log) -> getControls().put(key, log.createBaseline()));
+    }
+
+    private FaultLog.Baseline getControl(OperatorKey key) {
+        return getControls().getOrDefault(key, FaultLog.Baseline.EMPTY);
     }
 
     /** Returns the last successful run of each operator of the job on this worker. */
-    private Map<OperatorKey, FaultLog> getControls() {
+    private Map<OperatorKey, FaultLog.Baseline> getControls() {
         return task.getBroadcastCache()
                 .getTable(NO_STAGE, FailureEvidence.class, ConcurrentHashMap::new);
     }

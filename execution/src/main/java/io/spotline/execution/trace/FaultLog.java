@@ -64,39 +64,37 @@ public final class FaultLog {
     /**
      * Returns what else than its input can have made the command fail.
      *
-     * @param control a run of the same operator in a task that has succeeded on this machine
+     * @param baseline of a run of the same operator in a task that has succeeded on this machine
      */
-    public Optional<String> findDoubt(@Nullable FaultLog control) {
-        Baseline baseline = control == null ? Baseline.EMPTY : control.createBaseline();
-        synchronized (this) {
-            String errorText = readErrorText.get();
-            return Stream.of(
-                            Stream.ofNullable(fault),
-                            Stream.of("its command uses a server")
-                                    .filter(_ -> usesServer || baseline.usesServer),
-                            Stream.of(describeEvents(baseline)).filter(text -> !text.isEmpty()),
-                            streamChanges(baseline),
-                            missingFiles
-                                    .streamNamedPaths(errorText)
-                                    .filter(path -> !baseline.lacksFile(path))
-                                    .map(path -> "its command could not access " + path),
-                            RUNTIME_ERROR_TYPE
-                                    .matcher(errorText)
-                                    .results()
-                                    .map(MatchResult::group)
-                                    .filter(type -> !baseline.errorText.contains(type))
-                                    .map(type -> "its command has reported " + type))
-                    .flatMap(doubts -> doubts)
-                    .findFirst();
-        }
+    public synchronized Optional<String> findDoubt(Baseline baseline) {
+        String errorText = readErrorText.get();
+        return Stream.of(
+                        Stream.ofNullable(fault),
+                        Stream.of("its command uses a server")
+                                .filter(_ -> usesServer || baseline.usesServer),
+                        Stream.of(describeEvents(baseline)).filter(text -> !text.isEmpty()),
+                        streamChanges(baseline),
+                        missingFiles
+                                .streamNamedPaths(errorText)
+                                .filter(path -> !baseline.lacksFile(path))
+                                .map(path -> "its command could not access " + path),
+                        RUNTIME_ERROR_TYPE
+                                .matcher(errorText)
+                                .results()
+                                .map(MatchResult::group)
+                                .filter(type -> !baseline.errorText.contains(type))
+                                .map(type -> "its command has reported " + type))
+                .flatMap(doubts -> doubts)
+                .findFirst();
     }
 
-    private record Baseline(
+    /** A copy of a log, which can still grow if its process serves further tasks. */
+    public record Baseline(
             Map<String, Integer> countsByEvent,
             Map<Path, FileStatus> statusesByPath,
             String errorText,
             boolean usesServer) {
-        static final Baseline EMPTY = new Baseline(Map.of(), Map.of(), "", false);
+        public static final Baseline EMPTY = new Baseline(Map.of(), Map.of(), "", false);
 
         boolean lacksFile(Path path) {
             FileStatus status = statusesByPath.get(path);
@@ -104,7 +102,7 @@ public final class FaultLog {
         }
     }
 
-    private synchronized Baseline createBaseline() {
+    public synchronized Baseline createBaseline() {
         Map<Path, FileStatus> statuses = new HashMap<>(firstStatusesByPath);
         statuses.keySet().removeAll(writtenPaths);
         return new Baseline(

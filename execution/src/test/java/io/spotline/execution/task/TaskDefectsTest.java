@@ -1,14 +1,19 @@
 package io.spotline.execution.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spotline.api.Command;
 import io.spotline.api.Dataset;
 import io.spotline.api.Job;
 import io.spotline.api.MalformedRecordException;
+import io.spotline.api.PythonFunction;
 import io.spotline.execution.TaskFailedException;
+import io.spotline.execution.environment.EnvironmentTools;
 import io.spotline.execution.local.LocalRunner;
 import io.spotline.format.partition.Compression;
+import io.spotline.testsupport.TestEnvironments;
+import io.spotline.testsupport.TestPython;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -214,6 +220,45 @@ class TaskDefectsTest {
     void observesCommandWithoutTracing() throws Exception {
         assertThat(isExcluded(createScript("exit 1").withoutTracing())).isTrue();
         assertThat(isExcluded(createScript("absent-program | false").withoutTracing())).isFalse();
+    }
+
+    @Test
+    void observesCommandInAnEnvironment() throws Exception {
+        assumeTrue(EnvironmentTools.findFault().isEmpty(), "this machine cannot run environments");
+        String archive = TestEnvironments.packCondaEnvironment(directory, Map.of()).toString();
+
+        assertThat(isExcluded(createScript("exit 1").withEnvironment(archive))).isTrue();
+        assertThat(isExcluded(Command.create("absent-program").withEnvironment(archive))).isFalse();
+    }
+
+    public record Row(String name) {}
+
+    @ParameterizedTest
+    @CsvSource({"int(name), true", "open('/absent/model'), false"})
+    void observesBatchFunction(String statement, boolean expected) throws Exception {
+        Path module =
+                Files.writeString(
+                        directory.resolve("function.py"),
+                        """
+                        def run(batch):
+                            name = batch["name"][0].as_py()
+                            if name == "failing":
+                                %s
+                            return batch
+                        """
+                                .formatted(statement));
+        PythonFunction function =
+                PythonFunction.create(
+                        "function:run",
+                        Command.create(TestPython.getPath()).withSideFiles(module.toString()));
+
+        assertThat(
+                        isExcluded(
+                                (_, lines) ->
+                                        lines.map(Row.class, Row::new)
+                                                .mapBatches(Row.class, function)
+                                                .map(String.class, Row::name)))
+                .isEqualTo(expected);
     }
 
     private boolean isExcluded(RuntimeException exception) throws Exception {
