@@ -14,11 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Runs the programs that environments need on a machine: {@code bwrap} and {@code tar}. */
 public final class EnvironmentTools {
     private static final int MAX_MESSAGE_LENGTH = 1000;
+    private static final Pattern HARD_LINK_ENTRY = Pattern.compile("(?m)^h.* link to (.+)$");
 
     private EnvironmentTools() {}
 
@@ -39,9 +41,9 @@ public final class EnvironmentTools {
         return new ArrayList<>(List.of("bwrap", "--cap-drop", "CAP_SYS_ADMIN"));
     }
 
-    /** Extracts a tar file with any compression to the new {@code directory}. */
+    /** Extracts a tar file with any compression to {@code directory}, which it creates. */
     static void extractArchive(Path archive, Path directory) throws IOException {
-        Files.createDirectory(directory);
+        Files.createDirectories(directory);
         runProgram(
                 List.of(
                         "tar",
@@ -57,7 +59,25 @@ public final class EnvironmentTools {
         makeDirectoriesWritable(directory);
     }
 
-    private static void makeDirectoriesWritable(Path directory) throws IOException {
+    /** Returns the names that the hard links of a tar file refer to. */
+    static List<String> listLinkTargets(Path archive) throws IOException {
+        Path index = archive.resolveSibling("entries").toAbsolutePath();
+        runProgram(
+                List.of(
+                        "env",
+                        "LC_ALL=C",
+                        "tar",
+                        "--list",
+                        "--verbose",
+                        "--quoting-style=literal",
+                        "--file=" + archive.toAbsolutePath(),
+                        "--index-file=" + index));
+        String text = new String(Files.readAllBytes(index), UTF_8);
+        Files.delete(index);
+        return HARD_LINK_ENTRY.matcher(text).results().map(match -> match.group(1)).toList();
+    }
+
+    static void makeDirectoriesWritable(Path directory) throws IOException {
         Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(directory);
         if (permissions.addAll(PosixFilePermissions.fromString("rwx------"))) {
             Files.setPosixFilePermissions(directory, permissions);

@@ -8,7 +8,9 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * An OCI image. Of the machine's files, a command sees only its working directory and those for
@@ -33,7 +35,7 @@ record ImageEnvironment(Path root, List<String> variables) implements PackedEnvi
         Path layer = root.resolveSibling("layer");
         Files.createDirectory(root);
         for (Path archive : image.layers()) {
-            EnvironmentTools.extractArchive(archive, layer);
+            extractLayer(archive, layer, root);
             mergeDirectory(layer, root);
             deleteTree(layer);
         }
@@ -45,6 +47,47 @@ record ImageEnvironment(Path root, List<String> variables) implements PackedEnvi
             }
         }
         return new ImageEnvironment(root, image.variables());
+    }
+
+    /** A hard link can name a file of a lower layer, which tar then needs in {@code layer}. */
+    private static void extractLayer(Path archive, Path layer, Path root) throws IOException {
+        try {
+            EnvironmentTools.extractArchive(archive, layer);
+            return;
+        } catch (InvalidEnvironmentException _) {
+            EnvironmentTools.makeDirectoriesWritable(layer);
+            deleteTree(layer);
+        }
+        Path realRoot = root.toRealPath();
+        Map<Path, Path> lowerFilesByLink = new HashMap<>();
+        for (String name : EnvironmentTools.listLinkTargets(archive)) {
+            Path file = realRoot.resolve("./" + name).normalize();
+            if (file.startsWith(realRoot)
+                    && Files.isRegularFile(file)
+                    && file.toRealPath().equals(file)) {
+                lowerFilesByLink.put(layer.resolve(realRoot.relativize(file)), file);
+            }
+        }
+        for (Map.Entry<Path, Path> link : lowerFilesByLink.entrySet()) {
+            Files.createDirectories(link.getKey().resolveSibling(""));
+            Files.createLink(link.getKey(), link.getValue());
+        }
+        EnvironmentTools.extractArchive(archive, layer);
+        // These are no entries of the layer, whose whiteouts can delete them.
+        for (Map.Entry<Path, Path> link : lowerFilesByLink.entrySet()) {
+            if (Files.isRegularFile(link.getKey(), NOFOLLOW_LINKS)
+                    && Files.isSameFile(link.getKey(), link.getValue())) {
+                deleteWithEmptyParents(link.getKey(), layer);
+            }
+        }
+    }
+
+    private static void deleteWithEmptyParents(Path path, Path layer) throws IOException {
+        Files.delete(path);
+        Path parent = path.resolveSibling("");
+        if (!parent.equals(layer) && EnvironmentTools.listChildren(parent).isEmpty()) {
+            deleteWithEmptyParents(parent, layer);
+        }
     }
 
     /** Follows no link, so a layer changes nothing outside {@code target}. */

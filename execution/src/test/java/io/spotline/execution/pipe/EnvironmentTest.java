@@ -101,6 +101,20 @@ class EnvironmentTest {
         assertThat(directory.resolve("escaped")).doesNotExist();
     }
 
+    /** The second layer renames a file, by a hard link and a whiteout. */
+    @Test
+    void resolvesAHardLinkToALowerLayer() throws Exception {
+        Path image =
+                TestEnvironments.packImage(
+                        directory,
+                        List.of("PATH=/bin"),
+                        "mkdir bin old; cp /bin/sh bin; ldd /bin/sh | grep -o '/[^ ]*' | xargs cp --parents -t .; echo content >old/file",
+                        "touch a .wh.old; ln a renamed; export TAR_OPTIONS='--sort=name --transform=flags=h;s,a$,old/file,'");
+
+        assertThat(runScript(image, "read -r line </renamed; echo $line /ol[d]"))
+                .containsExactly("content /ol[d]");
+    }
+
     @Test
     void keepsAnImageReadOnly() {
         assertThatThrownBy(() -> runScript(packImage(), "echo changed >/data/kept"))
