@@ -9,7 +9,7 @@ too few records, at most with a warning.
 
 | Option | Outcome |
 | --- | --- |
-| Compare modification times, as htslib does | On S3 they are upload times, so an index is often older than its file. |
+| Compare modification times, as htslib does | On S3 they are upload times, so an index is often older than its file. They cannot justify a refusal, but [select a scan](bugs/region-reads-miss-records.md). |
 | Verify the whole index | Reads the whole file. |
 | **Compare the offsets in use with the file** | Chosen. |
 
@@ -31,7 +31,7 @@ Regions of less than 5 million positions are read by one task per file, because 
 
 ## Open
 
-- An edit that keeps the size of every compressed block can go unnoticed, and no reader of a region can notice it. An index holds no checksum of its file.
+- An edit that keeps the checked offsets can go unnoticed if the index is no older than the file, and no reader of a region can notice it. An index holds no checksum of its file.
   Two files that differ only in a block that the index excludes give the same bytes for every request, and the edit may have moved a record of that block into the region.
   Reading every block is the scan that the index avoids. The guarantees state the assumption.
 - A file in an output's manifest is read whole once, because its checksum covers the whole file.

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Selects the rows of {@link Pipeline#readParquet}. Start from {@link #DEFAULT}.
  *
  * <p>Files and row groups that cannot meet the conditions are not read, and the other columns are
- * decoded only for the rows that do. Null meets no condition.
+ * decoded only for the rows that do. Null meets no condition, -0.0 equals 0.0, and NaN is the
+ * greatest number.
  *
  * @param allowsMissingColumns whether a column that a file lacks is null, rather than an error
  */

@@ -10,8 +10,15 @@ import java.io.InputStream;
  * @param uri as {@link FileSplit#getFileUri} would return it
  * @param storedUri differs from {@code uri} only for a file of a committed S3 output
  * @param version opaque; it changes when the file changes
+ * @param modificationMillis when the file was written or uploaded, since 1970; 0 if that is
+ *     unknown, and for a file of a committed output, whose manifest pins its content
  */
-public record PinnedObject(String uri, long length, String storedUri, String version) {
+public record PinnedObject(
+        String uri, long length, String storedUri, String version, long modificationMillis) {
+    public PinnedObject(String uri, long length, String storedUri, String version) {
+        this(uri, length, storedUri, version, 0);
+    }
+
     /** Reads pinned files for one task. */
     @FunctionalInterface
     public interface Reader {

@@ -2,6 +2,7 @@ package io.spotline.genomics;
 
 import com.fulcrumgenomics.jlibdeflate.LibdeflateDecompressor;
 import com.fulcrumgenomics.jlibdeflate.LibdeflateException;
+import htsjdk.samtools.util.BlockCompressedStreamConstants;
 import io.spotline.api.ByteArrays;
 import io.spotline.api.MalformedRecordException;
 import java.io.ByteArrayOutputStream;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * The content of an indexed BGZF file at virtual offsets: that of a block, shifted, plus that in
@@ -21,6 +23,7 @@ final class BgzfReader extends InputStream {
     // The largest limit of LineReader, which then applies the file's own.
     private static final int MAX_LINE_BYTES = 1 << 30;
     private static final int HEADER_BYTES = 18;
+    private static final byte[] END_BLOCK = BlockCompressedStreamConstants.EMPTY_GZIP_BLOCK;
 
     private final IndexedFile file;
     private final SeekableInput input;
@@ -53,6 +56,16 @@ final class BgzfReader extends InputStream {
         if (position > limit || newBlockOffset > file.data().length()) {
             throw file.createMismatchException(
                     "the block at byte offset " + newBlockOffset + " is absent or too short");
+        }
+    }
+
+    /** Throws unless the file has its end-of-file block. The caller must seek afterwards. */
+    void checkEndBlock() throws IOException {
+        input.seekOffset(Math.max(0, file.data().length() - END_BLOCK.length));
+        blockOffset = -1;
+        if (!Arrays.equals(input.readNBytes(END_BLOCK.length), END_BLOCK)) {
+            throw new MalformedRecordException(
+                    "the file is truncated: it lacks the BGZF end-of-file block");
         }
     }
 

@@ -57,8 +57,12 @@ final class BgzfRegionCursor implements Closeable {
         input = new BgzfReader(file, file.openData(split));
     }
 
-    /** Throws unless the index starts and ends with the file's records that have a position. */
+    /**
+     * Throws unless the file is complete, and the index starts and ends with its records that have
+     * a position.
+     */
     void checkCoverage() throws IOException {
+        input.checkEndBlock();
         input.seekVirtualOffset(0);
         try {
             syntax.skipHeader(input);

@@ -15,7 +15,9 @@ import java.util.TreeMap;
 
 /** What a BAI, TBI or CSI file says about some regions. All offsets are virtual. */
 final class BinningIndex {
-    private static final int TABIX_FIELD_COUNT = 6;
+    // The columns, the comment character and the number of skipped lines.
+    private static final int IGNORED_TABIX_FIELD_COUNT = 5;
+    private static final int VCF_PRESET = 2;
 
     /**
      * The records that overlap a region that ends at {@code endPosition} lie between two offsets.
@@ -31,12 +33,14 @@ final class BinningIndex {
     private long firstOffset = Long.MAX_VALUE;
     private long lastChunkOffset;
     private long endOffset;
+    private List<String> contigs;
+    private boolean hasVcfPreset;
 
     private BinningIndex(byte[] bytes, List<String> headerContigs, Regions regions) {
         input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         String magic = new String(readBytes(4), US_ASCII);
         isCsi = magic.equals("CSI\1");
-        List<String> contigs = headerContigs;
+        contigs = headerContigs;
         int contigCount;
         if (isCsi) {
             minShift = input.getInt();
@@ -93,6 +97,14 @@ final class BinningIndex {
                 .orElse(Long.MAX_VALUE);
     }
 
+    List<String> getContigs() {
+        return contigs;
+    }
+
+    boolean hasVcfPreset() {
+        return hasVcfPreset;
+    }
+
     boolean hasRecords() {
         return endOffset > 0;
     }
@@ -113,7 +125,8 @@ final class BinningIndex {
     }
 
     private List<String> readTabixContigs() {
-        input.position(input.position() + TABIX_FIELD_COUNT * Integer.BYTES);
+        hasVcfPreset = input.getInt() == VCF_PRESET;
+        input.position(input.position() + IGNORED_TABIX_FIELD_COUNT * Integer.BYTES);
         String names = new String(readBytes(input.getInt()), UTF_8);
         return names.isEmpty()
                 ? List.of()

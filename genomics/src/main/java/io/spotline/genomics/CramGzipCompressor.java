@@ -47,6 +47,11 @@ final class CramGzipCompressor extends ExternalCompressor {
                 ByteBuffer.wrap(member)
                         .order(ByteOrder.LITTLE_ENDIAN)
                         .getInt(member.length - Integer.BYTES);
+        if (length == 0) {
+            // htsjdk 5 writes no deflate data for an empty block. The block's header confirms the
+            // length.
+            return new byte[0];
+        }
         try (LibdeflateDecompressor decompressor = new LibdeflateDecompressor()) {
             return decompressor.gzipDecompress(member, length);
         }

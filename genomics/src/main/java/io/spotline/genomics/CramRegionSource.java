@@ -101,10 +101,12 @@ record CramRegionSource(CramFormat format) implements RegionSource<SamRecord> {
         }
 
         /**
-         * Throws if a record lies between {@code offset} and the index's next container, if any.
+         * Throws if a record lies between {@code offset} and the index's next container, or,
+         * without one, if the file lacks its end-of-file container.
          */
         void checkSuccessor(long offset, @Nullable Long indexedOffset) throws IOException {
             long expectedOffset = indexedOffset == null ? file.data().length() : indexedOffset;
+            boolean isAtEnd = false;
             for (long nextOffset = offset; nextOffset != expectedOffset; ) {
                 CramScanner.Container container = readContainer(nextOffset);
                 if (container.header().getNumberOfRecords() > 0) {
@@ -112,6 +114,10 @@ record CramRegionSource(CramFormat format) implements RegionSource<SamRecord> {
                             "it lacks the container at byte offset " + nextOffset);
                 }
                 nextOffset = container.endOffset();
+                isAtEnd = container.header().isEOF();
+            }
+            if (indexedOffset == null && !isAtEnd) {
+                throw new MalformedRecordException(CramScanner.TRUNCATION_MESSAGE);
             }
         }
 

@@ -25,6 +25,9 @@ final class CramScanner {
     /** The length of the magic number, the version and the file's id. */
     static final int DEFINITION_BYTES = 26;
 
+    static final String TRUNCATION_MESSAGE =
+            "the CRAM file is truncated: it lacks the end-of-file container";
+
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int MAX_CONTAINER_BYTES = 1 << 30;
     private static final int MAX_COMPRESSION_METHOD = 8;
@@ -79,7 +82,7 @@ final class CramScanner {
             if (hasReadEndContainer) {
                 return null;
             }
-            throw createException("the CRAM file is truncated: it lacks the end-of-file container");
+            throw createException(TRUNCATION_MESSAGE);
         }
         int headerBytes = measureHeader(prefix, 0);
         if (headerBytes < 0) {

@@ -284,11 +284,13 @@ final class CramSliceDecoder {
                 || Arrays.equals(expectedMd5, new byte[expectedMd5.length])) {
             // Only the header can reveal a wrong reference.
             if (!verifiedContigs.get(contigIndex)) {
-                if (contigLine.findValue("M5").isPresent()) {
-                    contig.verifyChecksum();
-                } else {
+                if (contigLine.findValue("M5").isEmpty()) {
                     contig.checkLength();
+                    throw new MalformedRecordException(
+                            "cannot verify the reference %s: neither this slice nor the header's contig %s has an MD5. If the file was written with that reference, add the M5 values of samtools dict with samtools reheader"
+                                    .formatted(fasta.getUri(), contigLine.getValue("SN")));
                 }
+                contig.verifyChecksum();
             }
             verifiedContigs.set(contigIndex);
         } else {

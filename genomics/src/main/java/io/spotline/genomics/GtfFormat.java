@@ -5,12 +5,18 @@ import io.spotline.api.TabFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * GTF, whose attributes have the form {@code gene_id "g1"; level 2;}. Comment, track and browser
- * lines are skipped.
+ * GTF, whose attributes have the form {@code gene_id "g1"; level 2;}. A list such as {@code tag
+ * "a","b";} gives an attribute per value. Comment, track and browser lines are skipped.
  */
 public final class GtfFormat extends FeatureFormat {
+    private static final Pattern QUOTED_VALUE = Pattern.compile("\"([^\"]*+)\"");
+    private static final Pattern VALUE_LIST =
+            Pattern.compile("\"[^\"]*+\"(?:[, ]++\"[^\"]*+\")++(?=[ \t]*+(?:;|$))");
+
     public GtfFormat() {}
 
     @Override
@@ -26,12 +32,30 @@ public final class GtfFormat extends FeatureFormat {
     @Override
     List<FeatureRecord.Attribute> parseAttributes(TabFields fields, String text) {
         List<FeatureRecord.Attribute> attributes = new ArrayList<>();
+        Matcher list = VALUE_LIST.matcher(text);
         for (int index = skipCharacters(text, 0, "; \t");
                 index < text.length() && text.charAt(index) != '#';
                 index = skipCharacters(text, index, "; \t")) {
             int nameEnd = findCharacter(text, index, " \t;=\"");
             int valueStart = skipCharacters(text, nameEnd, " \t");
             boolean isQuoted = text.startsWith("\"", valueStart);
+            int firstValueEnd = isQuoted ? text.indexOf('"', valueStart + 1) : -1;
+            if (firstValueEnd >= 0
+                    && !text.startsWith(";", firstValueEnd + 1)
+                    && nameEnd > index
+                    && valueStart > nameEnd
+                    && list.region(valueStart, text.length()).lookingAt()) {
+                String name = text.substring(index, nameEnd);
+                QUOTED_VALUE
+                        .matcher(list.group())
+                        .results()
+                        .forEach(
+                                value ->
+                                        attributes.add(
+                                                new FeatureRecord.Attribute(name, value.group(1))));
+                index = list.end();
+                continue;
+            }
             int valueEnd =
                     isQuoted
                             ? findClosingQuote(text, valueStart)
@@ -61,13 +85,22 @@ public final class GtfFormat extends FeatureFormat {
      */
     private static int findClosingQuote(String text, int openingIndex) {
         int index = openingIndex;
-        for (int count = 0; count < 2 && (index = text.indexOf('"', index + 1)) >= 0; count++) {
+        for (int count = 0; count < 2 && (index = text.indexOf('"', index + 1)) >= 0; ) {
             int nextIndex = skipCharacters(text, index + 1, " \t");
-            if (nextIndex == text.length() || ";#".indexOf(text.charAt(nextIndex)) >= 0) {
+            if (nextIndex == text.length()
+                    || text.charAt(nextIndex) == ';'
+                    || isComment(text, nextIndex)) {
                 return index;
             }
+            count += text.charAt(index - 1) == '\\' ? 0 : 1;
         }
         return -1;
+    }
+
+    /** A rest with an unpaired quote has the end of a value. */
+    private static boolean isComment(String text, int start) {
+        return text.charAt(start) == '#'
+                && text.chars().skip(start).filter(character -> character == '"').count() % 2 == 0;
     }
 
     private static int skipCharacters(String text, int start, String characters) {

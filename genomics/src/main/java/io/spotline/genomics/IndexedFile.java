@@ -11,7 +11,18 @@ import java.util.zip.GZIPInputStream;
 /** A file and its index, as the submission found them. */
 record IndexedFile(PinnedObject data, PinnedObject index) {
     private static final int MAX_INDEX_BYTES = 1 << 30;
+    // S3 reports whole seconds, and samtools --write-index saves the index before it closes the
+    // file.
+    private static final long MIN_STALE_INDEX_AGE_MILLIS = 1000;
     private static final SoftCache<PinnedObject, byte[]> INDEXES = new SoftCache<>();
+
+    /**
+     * Returns whether the file was written after its index, which can then describe an earlier
+     * version.
+     */
+    boolean isIndexOlder() {
+        return data.modificationMillis() - index.modificationMillis() >= MIN_STALE_INDEX_AGE_MILLIS;
+    }
 
     /** Returns the decompressed index, which the caller must not change. */
     byte[] readIndex(FileSplit split) throws IOException {

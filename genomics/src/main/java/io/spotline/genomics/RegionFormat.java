@@ -11,14 +11,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The records of {@code format} that overlap {@code regions}, found through each file's index.
+ * The records of {@code format} that overlap {@code regions}, found through each file's index, or
+ * by a scan if that index is unreliable.
  *
- * @param requiresContigs whether a header with contigs must have those of the regions
+ * @param requiresContigs whether each file must have the contigs of the regions
  * @param filesByUri the files and indexes that {@link #pinRelatedFiles} has found
  */
 record RegionFormat<T>(
@@ -32,6 +35,7 @@ record RegionFormat<T>(
     private static final long MAX_SCANNED_BYTES = 256 << 10;
     // Fewer positions take one task seconds, and most splits of a large file would have none.
     private static final long MIN_SPLIT_POSITION_COUNT = 5_000_000;
+    private static final Pattern GLOB_CHARACTER = Pattern.compile("[\\\\*?\\[{]");
 
     RegionFormat(
             InputFormat<T> format,
@@ -46,15 +50,23 @@ record RegionFormat<T>(
         List<PinnedObject> matches = pipeline.pinFiles(glob);
         Map<String, PinnedObject> files = new TreeMap<>();
         matches.forEach(file -> files.put(file.uri(), file));
-        for (String stem : listStems(glob)) {
-            for (String extension : source.listIndexExtensions()) {
-                if (matches.stream().anyMatch(file -> lacksIndex(file, files))) {
-                    pipeline.pinFiles(stem + extension)
-                            .forEach(file -> files.put(file.uri(), file));
+        for (String indexGlob : listIndexNames(glob)) {
+            if (matches.stream().anyMatch(file -> lacksIndex(file, files))) {
+                try {
+                    pipeline.pinFiles(indexGlob).forEach(file -> files.put(file.uri(), file));
+                } catch (IllegalArgumentException _) {
+                    // As for {a,b}.bam.bai without b.bam.bai. The lookups below report other
+                    // causes.
                 }
             }
         }
         for (PinnedObject file : matches) {
+            for (String indexUri : listIndexNames(file.uri())) {
+                if (lacksIndex(file, files)) {
+                    pipeline.pinFiles(GLOB_CHARACTER.matcher(indexUri).replaceAll("\\\\$0"))
+                            .forEach(index -> files.put(index.uri(), index));
+                }
+            }
             if (lacksIndex(file, files)) {
                 throw new IllegalArgumentException(describeMissingIndex(file.uri()));
             }
@@ -69,7 +81,11 @@ record RegionFormat<T>(
 
     @Override
     public boolean isSplittable() {
-        return format.isSplittable() && regions.countPositions() >= MIN_SPLIT_POSITION_COUNT;
+        return format.isSplittable()
+                && (regions.countPositions() >= MIN_SPLIT_POSITION_COUNT
+                        || filesByUri.keySet().stream()
+                                .flatMap(uri -> findFile(uri).stream())
+                                .anyMatch(IndexedFile::isIndexOlder));
     }
 
     @Override
@@ -79,13 +95,14 @@ record RegionFormat<T>(
 
     @Override
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
-        PinnedObject data = filesByUri.get(split.getFileUri());
-        PinnedObject index = streamIndexes(split.getFileUri(), filesByUri).findFirst().orElse(null);
-        if (data == null || index == null) {
-            throw new MalformedRecordException(describeMissingIndex(split.getFileUri()));
-        }
-        if (requiresContigs && split.isFirst()) {
-            checkContigs(new HashSet<>(source.readContigs(split.getWholeFile())));
+        IndexedFile file =
+                findFile(split.getFileUri())
+                        .orElseThrow(
+                                () ->
+                                        new MalformedRecordException(
+                                                describeMissingIndex(split.getFileUri())));
+        if (split.isFirst()) {
+            checkContigs(split, file);
         }
         Emitter<T> filter =
                 record -> {
@@ -93,19 +110,49 @@ record RegionFormat<T>(
                         output.emit(record);
                     }
                 };
-        if (data.length() <= MAX_SCANNED_BYTES) {
+        if (file.data().length() <= MAX_SCANNED_BYTES
+                || file.isIndexOlder()
+                || !source.hasExtents(split, file)) {
             format.readRecords(split, filter);
         } else {
-            source.readCandidates(split, new IndexedFile(data, index), regions, filter);
+            source.readCandidates(split, file, regions, filter);
         }
     }
 
-    private void checkContigs(Set<String> contigs) {
+    private Optional<IndexedFile> findFile(String uri) {
+        return Optional.ofNullable(filesByUri.get(uri))
+                .flatMap(
+                        data ->
+                                streamIndexes(uri, filesByUri)
+                                        .findFirst()
+                                        .map(index -> new IndexedFile(data, index)));
+    }
+
+    private void checkContigs(FileSplit split, IndexedFile file) throws IOException {
+        List<String> headerContigs = source.readContigs(split.getWholeFile());
+        Set<String> contigs =
+                new HashSet<>(
+                        headerContigs.isEmpty()
+                                ? source.readIndexedContigs(split, file)
+                                : headerContigs);
         for (String contig : regions.getContigs()) {
-            if (!contigs.isEmpty() && !contigs.contains(contig)) {
+            if (contigs.isEmpty() || contigs.contains(contig)) {
+                continue;
+            }
+            // The name of a contig can have a colon too.
+            if (contig.contains(":")
+                    && contigs.contains(contig.substring(0, contig.lastIndexOf(':')))) {
                 throw new MalformedRecordException(
-                        "the header lacks contig \"%.80s\" of the regions, which have the form chr1 or chr1:100-200; to ignore such contigs, use allowDifferentHeaders()"
+                        "region=\"%.80s\" is no contig and has no valid range; write chr1:100-200, or chr1:100-100 for one position"
                                 .formatted(contig));
+            } else if (requiresContigs) {
+                throw new MalformedRecordException(
+                        "the %s lacks contig \"%.80s\" of the regions, which have the form chr1 or chr1:100-200; to ignore such contigs, use allowDifferentHeaders()"
+                                .formatted(
+                                        headerContigs.isEmpty()
+                                                ? "header has no contigs, and the index"
+                                                : "header",
+                                        contig));
             }
         }
     }
@@ -117,15 +164,15 @@ record RegionFormat<T>(
     }
 
     private Stream<PinnedObject> streamIndexes(String uri, Map<String, PinnedObject> files) {
-        return listStems(uri).stream()
-                .flatMap(stem -> source.listIndexExtensions().stream().map(stem::concat))
-                .map(files::get)
-                .filter(Objects::nonNull);
+        return listIndexNames(uri).stream().map(files::get).filter(Objects::nonNull);
     }
 
     /** Picard replaces the file's extension, and other tools append to it. */
-    private static List<String> listStems(String name) {
-        return Stream.of(name, name.replaceFirst("\\.(bam|cram)$", "")).distinct().toList();
+    private List<String> listIndexNames(String name) {
+        return Stream.of(name, name.replaceFirst("\\.(bam|cram)$", ""))
+                .distinct()
+                .flatMap(stem -> source.listIndexExtensions().stream().map(stem::concat))
+                .toList();
     }
 
     private String describeMissingIndex(String uri) {

@@ -6,11 +6,14 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A set of reference positions, for the {@code selectRegions} methods of {@link BamFormat}, {@link
@@ -26,12 +29,38 @@ public final class Regions {
     // The zero-based starts and exclusive ends of disjoint intervals, ascending.
     private final Map<String, long[]> boundsByContig = new TreeMap<>();
 
+    // The intervals of length 0, each of which lies between two positions.
+    private final Map<String, NavigableSet<Long>> sitesByContig = new TreeMap<>();
+    // Like boundsByContig, with the position after each site.
+    private final Map<String, long[]> searchBoundsByContig = new TreeMap<>();
+
     private Regions(List<Interval> intervals) {
-        intervals.stream()
-                .filter(interval -> interval.start < interval.end)
+        addBounds(
+                intervals.stream().filter(interval -> interval.start < interval.end),
+                boundsByContig);
+        addBounds(
+                intervals.stream()
+                        .map(
+                                interval ->
+                                        new Interval(
+                                                interval.contig,
+                                                interval.start,
+                                                Math.max(interval.end, interval.start + 1))),
+                searchBoundsByContig);
+        for (Interval interval : intervals) {
+            if (interval.start == interval.end) {
+                sitesByContig
+                        .computeIfAbsent(interval.contig, _ -> new TreeSet<>())
+                        .add(interval.start);
+            }
+        }
+    }
+
+    private static void addBounds(Stream<Interval> intervals, Map<String, long[]> target) {
+        intervals
                 .sorted(Comparator.comparingLong(Interval::start))
                 .collect(Collectors.groupingBy(Interval::contig))
-                .forEach((contig, sorted) -> boundsByContig.put(contig, mergeIntervals(sorted)));
+                .forEach((contig, sorted) -> target.put(contig, mergeIntervals(sorted)));
     }
 
     /**
@@ -42,22 +71,32 @@ public final class Regions {
         return new Regions(Arrays.stream(texts).map(text -> parseInterval(text.strip())).toList());
     }
 
-    /** Returns the positions of BED intervals, as {@code Pipeline.load} returns them. */
+    /**
+     * Returns the positions of BED intervals, as {@code Pipeline.load} returns them. One of length
+     * 0 overlaps what has the positions on both its sides.
+     */
     public static Regions collectIntervals(Collection<BedRecord> records) {
-        return new Regions(
-                records.stream()
-                        .map(
-                                record ->
-                                        new Interval(
-                                                record.contig(),
-                                                record.start(),
-                                                Math.min(record.end(), MAX_END)))
-                        .toList());
+        return new Regions(records.stream().map(Regions::convertRecord).toList());
     }
 
-    /** Returns whether the zero-based interval {@code [start, end)} has a position of this set. */
+    private static Interval convertRecord(BedRecord record) {
+        if (record.end() < record.start()) {
+            throw new IllegalArgumentException("the interval " + record + " ends before its start");
+        }
+        return new Interval(
+                record.contig(),
+                Math.min(record.start(), MAX_END),
+                Math.min(record.end(), MAX_END));
+    }
+
+    /** Returns whether the zero-based interval {@code [start, end)} overlaps this set. */
     public boolean overlapsInterval(String contig, long start, long end) {
-        long[] bounds = getBounds(contig);
+        NavigableSet<Long> sites = sitesByContig.get(contig);
+        Long nextSite = sites == null ? null : sites.higher(start);
+        if (nextSite != null && nextSite < end) {
+            return true;
+        }
+        long[] bounds = boundsByContig.getOrDefault(contig, new long[0]);
         int searchResult = Arrays.binarySearch(bounds, start);
         int nextIndex = searchResult < 0 ? -searchResult - 1 : searchResult + 1;
         return start < end
@@ -66,13 +105,15 @@ public final class Regions {
     }
 
     Set<String> getContigs() {
-        return boundsByContig.keySet();
+        return searchBoundsByContig.keySet();
     }
 
-    /** Returns the starts, at even indexes, and the ends of the contig's intervals. */
+    /**
+     * Returns the starts, at even indexes, and the ends of intervals in which each overlapping
+     * record has a position.
+     */
     long[] getBounds(String contig) {
-        long[] bounds = boundsByContig.get(contig);
-        return bounds == null ? new long[0] : bounds;
+        return searchBoundsByContig.getOrDefault(contig, new long[0]);
     }
 
     /** Counts a whole contig as 2^40 positions. */

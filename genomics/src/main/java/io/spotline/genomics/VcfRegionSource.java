@@ -34,7 +34,23 @@ record VcfRegionSource(VcfFormat format) implements RegionSource<VcfRecord> {
                 .toList();
     }
 
-    /** A record extends to its {@code END}, or else over {@code REF}: every index covers that. */
+    @Override
+    public List<String> readIndexedContigs(FileSplit split, IndexedFile file) throws IOException {
+        return parseIndex(split, file).getContigs();
+    }
+
+    /** An index of {@code tabix -s1 -b2 -e2} has only the first position of each record. */
+    @Override
+    public boolean hasExtents(FileSplit split, IndexedFile file) throws IOException {
+        return parseIndex(split, file).hasVcfPreset();
+    }
+
+    private static BinningIndex parseIndex(FileSplit split, IndexedFile file) throws IOException {
+        return BinningIndex.parseIndex(
+                file, file.readIndex(split), List.of(), Regions.parseRegions());
+    }
+
+    /** A record extends to its {@code END}, or else over {@code REF}, as in tabix's VCF preset. */
     @Override
     public boolean overlapsRegions(VcfRecord record, Regions regions) {
         long start = Math.max(0, record.position() - 1);

@@ -80,6 +80,28 @@ class FeatureFormatsTest {
         assertThat(records.getLast().attributes()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    a "1","2"; b "3" "4"     | 1~2~3~4
+                    a "x \\"y\\" z"; b "3";  | x \\"y\\" z~3
+                    a "x "#12"; b "3"; # "c" | x "#12~3
+                    """)
+    void readsGtfValuesWithSeveralQuotes(String attributes, String expectedValues)
+            throws IOException {
+        assertThat(
+                        readRecords(
+                                        new GtfFormat(),
+                                        "c\ts\tt\t1\t2\t.\t+\t.\t" + attributes,
+                                        WHOLE_FILE)
+                                .getFirst()
+                                .attributes())
+                .extracting(Attribute::value)
+                .containsExactly(expectedValues.split("~", -1));
+    }
+
     @Test
     void readsFilesAsWindowsSavesThem() throws IOException {
         assertThat(readRecords(new GtfFormat(), "\uFEFF" + GTF.replace("\n", " \r\n"), 7))

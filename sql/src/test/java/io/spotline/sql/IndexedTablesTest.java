@@ -2,6 +2,7 @@ package io.spotline.sql;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,6 +108,19 @@ class IndexedTablesTest {
                         .start();
         String output = new String(process.getInputStream().readAllBytes(), ISO_8859_1);
         assertThat(process.waitFor()).as(output).isZero();
+    }
+
+    @Test
+    void takesTheFormatFromTheLastExtensionOfEachFile() throws Exception {
+        runScript("cp a.bam b.sam.bam");
+
+        assertThat(checker.queryLines("SELECT count(*) FROM read_bam('ROOT/b.sam.bam')"))
+                .containsExactly("[" + CONTIGS.size() * (RECORDS_PER_CONTIG + 1) + "]");
+        assertThatThrownBy(
+                        () ->
+                                checker.queryLines(
+                                        "SELECT count(*) FROM read_bam('ROOT/a.{bam,sam}')"))
+                .hasMessageContaining("formats [BAM, SAM]");
     }
 
     @AfterAll

@@ -3,6 +3,11 @@ package io.spotline.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import htsjdk.samtools.SAMFileWriter;
+import htsjdk.samtools.SAMFileWriterFactory;
+import htsjdk.samtools.SamReader;
+import htsjdk.samtools.SamReaderFactory;
+import htsjdk.samtools.ValidationStringency;
 import io.spotline.api.Command;
 import io.spotline.genomics.BamFormat;
 import io.spotline.genomics.CramFormat;
@@ -154,6 +159,7 @@ class CramTest extends GenomicFilesFixture {
                 "sorted.bam | sed -i 's/^>chr2/>2/' ref.fa; samtools faidx ref.fa | is absent from the reference",
                 "sorted.bam | sed -i 100d ref.fa; samtools faidx ref.fa          | has length 1200000 in the header, but 1199930",
                 "sorted.bam | sed -i 100d ref.fa                                 | ref.fa.fai does not match",
+                "input.sam  | samtools view -H --no-PG reads.cram >h; sed -i 's/.M5:[0-9a-f]*//' h; samtools reheader -i h reads.cram | cannot verify the reference",
                 "sorted.bam | rm ref.fa.fai                                      | create it with samtools faidx",
                 "sorted.bam | truncate -s -38 reads.cram                         | lacks the end-of-file container",
                 "sorted.bam | cat reads.cram reads.cram >2; mv 2 reads.cram      | samtools cat",
@@ -166,6 +172,27 @@ class CramTest extends GenomicFilesFixture {
                         .formatted(input.endsWith("sam") ? 1 : 0, input, change));
 
         assertThatThrownBy(() -> readCram(WHOLE_FILE)).hasMessageContaining(expectedText);
+    }
+
+    @Test
+    void readsTheDefaultOutputOfHtsjdk() throws Exception {
+        runScript(
+                "samtools dict ref.fa >ref.dict; { cat ref.dict; samtools view -F 4 sorted.bam chr1:1-20000 | cut -f1-11 | awk '$6 ~ /^[0-9]+M$/'; } >plain.sam");
+        try (SamReader reader =
+                        SamReaderFactory.makeDefault()
+                                .validationStringency(ValidationStringency.SILENT)
+                                .open(directory.resolve("plain.sam"));
+                SAMFileWriter writer =
+                        new SAMFileWriterFactory()
+                                .makeWriter(
+                                        reader.getFileHeader(),
+                                        true,
+                                        directory.resolve("reads.cram"),
+                                        directory.resolve("ref.fa"))) {
+            reader.forEach(writer::addAlignment);
+        }
+
+        assertEqualLines(readCram(WHOLE_FILE), "samtools view -T ref.fa reads.cram");
     }
 
     @Test

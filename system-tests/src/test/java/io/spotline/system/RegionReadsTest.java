@@ -148,9 +148,27 @@ class RegionReadsTest extends GenomicFilesFixture {
 
     @Test
     @ExpectedToFail(
-            value = "An edit that keeps every offset is visible only in the edited block",
+            value =
+                    "An edit that keeps every offset and the time is visible only in the edited block",
             withExceptions = AssertionError.class)
     void rejectsIndexAfterAnEditThatKeepsEveryBlockSize() throws Exception {
+        editIndexedFile();
+        runScript("touch a.bam.bai");
+
+        assertThatThrownBy(() -> readRegions("a.bam", WHOLE_FILE))
+                .hasMessageContaining("does not match the file");
+    }
+
+    @Test
+    void scansAFileThatIsNewerThanItsIndex() throws Exception {
+        editIndexedFile();
+        runScript("touch -r a.bam -d '-1 second' a.bam.bai");
+
+        assertEqualLines(readRegions("a.bam", 30_011), FUNCTIONS + "scan a.bam");
+    }
+
+    /** Extends a record into the region, and keeps the size of every block. */
+    private void editIndexedFile() throws Exception {
         runScript(
                 """
                 writeFile() {
@@ -161,9 +179,80 @@ class RegionReadsTest extends GenomicFilesFixture {
                 writeFile 1; samtools index a.bam; writeFile 400000
                 printf 'chr2\\t300000\\t300100\\n' >regions.bed
                 """);
+    }
 
-        assertThatThrownBy(() -> readRegions("a.bam", WHOLE_FILE))
-                .hasMessageContaining("does not match the file");
+    @ParameterizedTest
+    @CsvSource({"a.bam, 28", "a.cram, 38", "a.vcf.gz, 28"})
+    void rejectsAFileWithoutItsEndMarker(String name, int markerBytes) throws Exception {
+        runScript(
+                FUNCTIONS
+                        + "samtools view -h sorted.bam | convert %1$s; truncate -s -%2$d %1$s; index %1$s '' 2>/dev/null"
+                                .formatted(name, markerBytes));
+
+        assertThatThrownBy(() -> readRegions(name, WHOLE_FILE))
+                .hasMessageContaining("is truncated");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "-C"})
+    void scansAVcfFileWhoseIndexHasOnlyStartPositions(String option) throws Exception {
+        runScript(
+                FUNCTIONS
+                        + "samtools view -h sorted.bam | convert a.vcf.gz; tabix %s -s1 -b2 -e2 a.vcf.gz"
+                                .formatted(option));
+
+        assertEqualLines(readRegions("a.vcf.gz", WHOLE_FILE), FUNCTIONS + "scan a.vcf.gz");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a.bam", "a.cram", "a.vcf.gz"})
+    void selectsTheRecordsThatSpanAnEmptyInterval(String name) throws Exception {
+        runScript(
+                FUNCTIONS
+                        + """
+                samtools view -h sorted.bam | convert %1$s; index %1$s ''
+                seq 16384 16384 900000 | awk -v OFS='\\t' '{print "chr1", $1, $1}' >regions.bed
+                """
+                                .formatted(name));
+
+        assertEqualLines(readRegions(name, WHOLE_FILE), FUNCTIONS + "scan " + name);
+    }
+
+    @Test
+    void namesUnknownContigOfAVcfFileWithoutContigLines() throws Exception {
+        runScript(
+                "printf '##fileformat=VCFv4.2\\n#CHROM POS ID REF ALT QUAL FILTER INFO\\n7 5 . A C . . .\\n' | tr ' ' '\\t' | bgzip >a.vcf.gz; tabix a.vcf.gz");
+
+        assertThat(readVariants(new VcfFormat(), "7:5-5")).startsWith("7\t5");
+        assertThatThrownBy(() -> readVariants(new VcfFormat(), "chr7"))
+                .hasMessageContaining("lacks contig \"chr7\"");
+        assertThatThrownBy(() -> readVariants(new VcfFormat().allowDifferentHeaders(), "7:5"))
+                .hasMessageContaining("region=\"7:5\"");
+    }
+
+    private String readVariants(VcfFormat format, String region) throws Exception {
+        return readLines(
+                "a.vcf.gz",
+                _ -> format.selectRegions(Regions.parseRegions(region)),
+                VcfRecord::formatLine);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{a,b*}.bam", "{a,b\\[1]}.bam", "[ab]*bam"})
+    void findsTheIndexOfEachFileUnderEitherName(String glob) throws Exception {
+        runScript(
+                "cp sorted.bam a.bam; cp sorted.bam 'b[1].bam'; cp sorted.bam.bai a.bam.bai; cp sorted.bam.bai 'b[1].bai'");
+
+        assertEqualLines(readRegions(glob, WHOLE_FILE), FUNCTIONS + "{ scan a.bam; scan a.bam; }");
+    }
+
+    @Test
+    void parsesNoIndexThatReplacesTheExtensionOfACramFile() throws Exception {
+        runScript(
+                FUNCTIONS
+                        + "mkdir d; samtools view -h sorted.bam | convert d/a.cram; samtools index d/a.cram d/a.crai");
+
+        assertEqualLines(readRegions("d/*", WHOLE_FILE), FUNCTIONS + "scan d/a.cram");
     }
 
     @ParameterizedTest
@@ -256,7 +345,7 @@ class RegionReadsTest extends GenomicFilesFixture {
                 name,
                 pipeline -> {
                     InputFormat<SamRecord> format =
-                            name.endsWith(".bam")
+                            name.endsWith("bam")
                                     ? new BamFormat().selectRegions(loadRegions(pipeline))
                                     : new CramFormat(pinReference(pipeline))
                                             .selectRegions(loadRegions(pipeline));

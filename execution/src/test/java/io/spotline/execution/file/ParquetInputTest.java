@@ -241,6 +241,122 @@ class ParquetInputTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "9007199254740993",
+                "18446744073709551615::UBIGINT",
+                "0.123456789012345678",
+                "0.12345678901234567890123"
+            })
+    void refusesANumberThatADoubleWouldRound(String number) throws Exception {
+        runDuckDb("COPY (SELECT 1 AS id, %s AS value) TO 'ROOT/a.parquet'".formatted(number));
+
+        assertThatThrownBy(() -> readRows("a.parquet", Measurement.class, ParquetOptions.DEFAULT))
+                .hasMessageContaining("column \"value\": a double cannot hold");
+    }
+
+    @Test
+    void readsTheNumbersThatADoubleHolds() throws Exception {
+        runDuckDb(
+                "COPY (FROM (VALUES (1, 0.1::DECIMAL(38, 18)), (2, 9007199254740994)) t(id, value)) TO 'ROOT/a.parquet'");
+
+        assertThat(readRows("a.parquet", Measurement.class, ParquetOptions.DEFAULT))
+                .containsExactly(
+                        "Measurement[id=1, value=0.1]",
+                        "Measurement[id=2, value=9.007199254740994E15]");
+    }
+
+    @Test
+    void refusesNanosecondsOnlyInASelectedRow() throws Exception {
+        record Event(long id, long time) {}
+        runDuckDb(
+                "COPY (SELECT range AS id, if(range = 999, TIMESTAMP_NS '1970-01-01 00:00:00.000001250', TIMESTAMP_NS '1970-01-01 00:00:00.000002') AS time FROM range(1000)) TO 'ROOT/a.parquet'");
+
+        assertThatThrownBy(() -> readRows("a.parquet", Event.class, ParquetOptions.DEFAULT))
+                .hasMessageContainingAll("column \"time\"", "has nanoseconds");
+        assertThat(
+                        readRows(
+                                "a.parquet",
+                                Event.class,
+                                ParquetOptions.DEFAULT.withRange("id", 5L, 5L)))
+                .containsExactly("Event[id=5, time=2]");
+    }
+
+    @Test
+    void convertsOnlyTheDictionaryEntriesOfSelectedRows() throws Exception {
+        record Row(long id, Strand strand) {}
+        runDuckDb(
+                "COPY (SELECT range AS id, if(range < 500, 'NONE', 'REVERSE') AS strand FROM range(1000)) TO 'ROOT/a.parquet'");
+
+        assertThat(
+                        readRows(
+                                "a.parquet",
+                                Row.class,
+                                ParquetOptions.DEFAULT.withRange("id", 999L, null)))
+                .containsExactly("Row[id=999, strand=REVERSE]");
+        assertThatThrownBy(() -> readRows("a.parquet", Row.class, ParquetOptions.DEFAULT))
+                .hasMessageContaining("\"NONE\" is not a value of Strand");
+    }
+
+    @Test
+    void selectsBothZeros() throws Exception {
+        runDuckDb(
+                "COPY (FROM (VALUES (1, '-0.0'::DOUBLE), (2, 1)) t(id, value)) TO 'ROOT/a.parquet'");
+
+        for (ParquetOptions options :
+                List.of(
+                        ParquetOptions.DEFAULT.withRange("value", 0.0, 0.5),
+                        ParquetOptions.DEFAULT.withValues("value", List.of(0.0)))) {
+            assertThat(readRows("a.parquet", Measurement.class, options))
+                    .containsExactly("Measurement[id=1, value=-0.0]");
+        }
+    }
+
+    @Test
+    void convertsPartitionValuesExactly() throws Exception {
+        record Row(
+                String label,
+                Long count,
+                @Decimal(precision = 5, scale = 2) long dose,
+                Instant moment,
+                double score) {}
+        writePartition(
+                "t/label=NULL/count=NULL/dose=2/moment=1970-01-01 02%3A00%3A00.000000+0100/score=inf");
+        writePartition("t/label=a/count=1/dose=0.5/moment=1970-01-01 01%3A00%3A00Z/score=1");
+        writePartition("suffix/label=a/count=1/dose=1/moment=1970-01-01/score=1d");
+        writePartition("scale/label=a/count=1/dose=0.125/moment=1970-01-01/score=1");
+
+        assertThat(readRows("t/**", Row.class, ParquetOptions.DEFAULT))
+                .containsOnly(
+                        "Row[label=NULL, count=null, dose=200, moment=1970-01-01T01:00:00Z, score=Infinity]",
+                        "Row[label=a, count=1, dose=50, moment=1970-01-01T01:00:00Z, score=1.0]");
+        assertThatThrownBy(() -> readRows("suffix/**", Row.class, ParquetOptions.DEFAULT))
+                .hasMessageContaining("directory score=1d is not");
+        assertThatThrownBy(() -> readRows("scale/**", Row.class, ParquetOptions.DEFAULT))
+                .hasMessageContaining("directory dose=0.125 is not");
+    }
+
+    private void writePartition(String path) throws Exception {
+        Files.write(
+                Files.createDirectories(directory.resolve(path)).resolve("a.parquet"),
+                loadFixture("lz4-v2"));
+    }
+
+    @Test
+    void readsAGroupThatLacksAllFieldsOfItsRecord() throws Exception {
+        record Info(Integer depth) {}
+        record Row(Info info) {}
+        runDuckDb(
+                "COPY (FROM (VALUES ({'tags': ['a', 'b']}), (NULL), ({'tags': []})) t(info)) TO 'ROOT/a.parquet'");
+
+        assertThat(readRows("a.parquet", Row.class, ParquetOptions.DEFAULT.withMissingColumns()))
+                .containsExactly(
+                        "Row[info=Info[depth=null]]",
+                        "Row[info=null]",
+                        "Row[info=Info[depth=null]]");
+    }
+
     @Test
     void refusesTruncatedFilesAndIncorrectChecksums() throws Exception {
         byte[] content = loadFixture("lz4-v2");

@@ -1,6 +1,9 @@
 package io.spotline.format.source;
 
+import static java.lang.invoke.MethodType.methodType;
+
 import io.spotline.api.Fields;
+import io.spotline.api.MalformedRecordException;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -11,8 +14,54 @@ import java.util.Arrays;
 /**
  * Converts one field to a value. {@link RowParser} finds these methods by the value type's name.
  */
-final class FieldParsers {
+public final class FieldParsers {
     private FieldParsers() {}
+
+    /**
+     * Converts a {@code text} that is no field of a row to {@code javaType}, which is not {@link
+     * Instant}.
+     *
+     * @throws MalformedRecordException unless {@code text} is exactly a value of that type
+     */
+    public static Object parseText(String text, Class<?> javaType) {
+        Class<?> type = methodType(javaType).unwrap().returnType();
+        Fields field =
+                new Fields() {
+                    @Override
+                    public boolean isNull(int index) {
+                        return false;
+                    }
+
+                    @Override
+                    public String decodeString(int index) {
+                        return text;
+                    }
+
+                    @Override
+                    protected MalformedRecordException createRowException(String cause) {
+                        return new MalformedRecordException(
+                                "\"%.80s\" is not a value of %s"
+                                        .formatted(text, type.getSimpleName()));
+                    }
+                };
+        if (type.isEnum() && text.equals(text.strip())) {
+            return parseEnum((Enum<?>[]) type.getEnumConstants(), field, 0);
+        }
+        return switch (type.getName()) {
+            case "java.lang.String" -> text;
+            case "long" -> parseLong(field, 0);
+            case "int" -> parseInt(field, 0);
+            case "short" -> parseShort(field, 0);
+            case "byte" -> parseByte(field, 0);
+            case "double" -> parseDouble(field, 0);
+            case "float" -> parseFloat(field, 0);
+            case "boolean" -> parseBoolean(field, 0);
+            case "char" -> parseChar(field, 0);
+            case "java.math.BigDecimal" -> parseBigDecimal(field, 0);
+            case "java.time.LocalDate" -> parseLocalDate(field, 0);
+            default -> throw field.createException(0, type.getSimpleName());
+        };
+    }
 
     static boolean isNull(Fields fields, int index) {
         return fields.isNull(index);

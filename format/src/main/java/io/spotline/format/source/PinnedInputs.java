@@ -167,13 +167,30 @@ public final class PinnedInputs {
                 (source, objects) -> {
                     ArchivedInputs.checkObjects(source, objects);
                     ByteString content =
-                            PinnedObjects.encodeObjects(convertToSplits(source, objects));
+                            PinnedObjects.encodeObjects(addModificationTimes(source, objects));
                     reserveBytes(glob, content.size(), "pin fewer files");
                     return List.of(
                             PinnedFile.newBuilder().setUri(glob).setContent(content).build());
                 };
         return PinnedObjects.decodeObjects(
                 getFiles(new Key(glob, VERSIONS_FORMAT), loader).getFirst().getContent());
+    }
+
+    private List<InputSplit> addModificationTimes(ObjectStore source, List<ObjectInfo> objects)
+            throws IOException {
+        List<InputSplit> splits = new ArrayList<>(convertToSplits(source, objects));
+        for (int index = 0; index < splits.size(); index++) {
+            ObjectInfo object = objects.get(index);
+            if (!splits.get(index).getIsCommitted()) {
+                long millis =
+                        StorageUris.isS3Uri(object.uri())
+                                ? object.uploadMillis()
+                                : source.readModificationTime(object.uri()).toEpochMilli();
+                splits.set(
+                        index, splits.get(index).toBuilder().setModificationMillis(millis).build());
+            }
+        }
+        return splits;
     }
 
     /** Ends the definition and returns the inputs. */

@@ -51,7 +51,8 @@ public final class PinnedObjects {
                                                     ? object.getEtag()
                                                     : object.getEtag()
                                                             + DIGEST_SEPARATOR
-                                                            + object.getDigest()))
+                                                            + object.getDigest(),
+                                            object.getModificationMillis()))
                     .toList();
         } catch (InvalidProtocolBufferException exception) {
             throw new IllegalStateException("The list of pinned files is corrupt", exception);

@@ -38,7 +38,7 @@ final class ParquetTables {
                         .orElseThrow();
         List<Table.StoredColumn> stored = new ArrayList<>();
         fields.forEach(field -> stored.add(summarizeColumn(field, footers)));
-        addPartitionColumns(files, stored);
+        addPartitionColumns(files, footers, stored);
         Table table =
                 new Table(
                         files.glob(),
@@ -216,27 +216,30 @@ final class ParquetTables {
                         : OptionalDouble.empty());
     }
 
-    private static void addPartitionColumns(InputFiles files, List<Table.StoredColumn> stored) {
+    /** A file's column takes precedence over its directory of the same name. */
+    private static void addPartitionColumns(
+            InputFiles files, List<Footer> footers, List<Table.StoredColumn> stored) {
         Map<String, SqlType> typesByName = new LinkedHashMap<>();
-        files.objects()
-                .forEach(
-                        object ->
-                                PartitionValues.parseUri(object.logicalUri())
-                                        .forEach(
-                                                (name, value) -> {
-                                                    SqlType type =
-                                                            typesByName.getOrDefault(
-                                                                    name, Scalar.UNKNOWN);
-                                                    typesByName.put(
-                                                            name,
-                                                            value.map(
-                                                                            text ->
-                                                                                    TextTypes
-                                                                                            .widenType(
-                                                                                                    type,
-                                                                                                    text))
-                                                                    .orElse(type));
-                                                }));
+        for (int index = 0; index < footers.size(); index++) {
+            Footer footer = footers.get(index);
+            PartitionValues.parseUri(files.objects().get(index).logicalUri())
+                    .forEach(
+                            (name, value) -> {
+                                if (footer.fields.stream()
+                                        .noneMatch(field -> field.name().equalsIgnoreCase(name))) {
+                                    SqlType type = typesByName.getOrDefault(name, Scalar.UNKNOWN);
+                                    typesByName.put(
+                                            name,
+                                            value.filter(
+                                                            text ->
+                                                                    !text.equals(
+                                                                            PartitionValues
+                                                                                    .NULL_TEXT))
+                                                    .map(text -> TextTypes.widenType(type, text))
+                                                    .orElse(type));
+                                }
+                            });
+        }
         typesByName.forEach(
                 (name, type) -> {
                     if (stored.stream().noneMatch(column -> column.name().equalsIgnoreCase(name))) {
@@ -247,7 +250,35 @@ final class ParquetTables {
                         stored.add(
                                 new Table.StoredColumn(
                                         name, isTyped ? type : Scalar.VARCHAR, true));
+                    } else {
+                        stored.replaceAll(
+                                column ->
+                                        column.name().equalsIgnoreCase(name)
+                                                ? mergeDirectoryType(column, type)
+                                                : column);
                     }
                 });
+    }
+
+    /** The reader represents times as numbers, so it could not tell the two apart. */
+    private static Table.StoredColumn mergeDirectoryType(
+            Table.StoredColumn column, SqlType directoryType) {
+        SqlType type = column.type();
+        boolean isReadable =
+                directoryType == Scalar.UNKNOWN
+                        || type == Scalar.VARCHAR
+                        || type instanceof Unreadable
+                        || (type.isNumeric()
+                                ? directoryType.isNumeric()
+                                : type.equals(directoryType))
+                        || (type == Scalar.TIMESTAMP && directoryType == Scalar.DATE);
+        return new Table.StoredColumn(
+                column.name(),
+                isReadable
+                        ? type
+                        : new Unreadable(
+                                "it is %s in one file and %s in the directory of another"
+                                        .formatted(type, directoryType)),
+                true);
     }
 }

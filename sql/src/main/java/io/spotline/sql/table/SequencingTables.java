@@ -16,6 +16,7 @@ import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
 import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Plan;
+import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.Table;
 import io.spotline.sql.runtime.SequencingFields;
@@ -63,10 +64,19 @@ final class SequencingTables {
     }
 
     static Supplier<Plan.Project> inspectAlignments(InputFiles files, String reference) {
-        String uri = files.objects().getFirst().logicalUri();
-        boolean isText = uri.matches("(?is).*\\.sam(\\.\\w+)?");
+        List<String> formatNames =
+                files.objects().stream()
+                        .map(object -> getFormatName(object.logicalUri()))
+                        .distinct()
+                        .toList();
+        if (formatNames.size() > 1) {
+            throw new QueryException(
+                    "%s matches files of the formats %s; read each format with its own read_bam, and combine them with UNION ALL"
+                            .formatted(files.glob(), formatNames));
+        }
+        boolean isText = formatNames.contains("SAM");
         Table.Format.Sequencing format;
-        if (uri.matches("(?is).*\\.cram")) {
+        if (formatNames.contains("CRAM")) {
             format =
                     new Table.Format.Sequencing(
                             "readCram",
@@ -100,6 +110,13 @@ final class SequencingTables {
                         .addField("qualities", VARCHAR, "getQualities")
                         .addField("tags", VARCHAR, "getTags")
                         .finishTable();
+    }
+
+    private static String getFormatName(String uri) {
+        if (uri.matches("(?is).*\\.cram")) {
+            return "CRAM";
+        }
+        return uri.matches("(?is).*\\.sam(?!\\.bam)(\\.\\w+)?") ? "SAM" : "BAM";
     }
 
     static Supplier<Plan.Project> inspectReads(InputFiles files) {

@@ -74,6 +74,7 @@ public final class Globs {
     // Objects in the directories of a committed output that its manifest does not list.
     private final Set<String> unlistedUris = ConcurrentHashMap.newKeySet();
     private final SortedSet<String> unlistedMatchUris = new ConcurrentSkipListSet<>();
+    private final Set<String> wildcardMatchUris = ConcurrentHashMap.newKeySet();
     private final Set<String> listedUris = ConcurrentHashMap.newKeySet();
     private final Map<String, IOException> errorsByUri = new ConcurrentHashMap<>();
     private final Set<String> listedDirectoryUris = ConcurrentHashMap.newKeySet();
@@ -116,6 +117,13 @@ public final class Globs {
                 StorageUris.isS3Uri(glob)
                         ? findMatches(store, glob, plainDirectories)
                         : findStableMatches(store, glob, plainDirectories);
+        LiteralNames.checkBraces(store, glob);
+        TableLogs.checkFiles(
+                store,
+                glob,
+                expansion.wildcardMatchUris.stream()
+                        .filter(uri -> !expansion.listedUris.contains(uri))
+                        .toList());
         expansion.manifestsByOutputUri.forEach(
                 (uri, manifest) -> manifest.ifPresent(_ -> outputListener.accept(uri)));
         List<ObjectInfo> objects = new ArrayList<>();
@@ -136,7 +144,8 @@ public final class Globs {
                             pinned.length(),
                             pinned.etag(),
                             object.logicalUri(),
-                            object.storageClass()));
+                            object.storageClass(),
+                            object.uploadMillis()));
         }
         return List.copyOf(objects);
     }
@@ -283,6 +292,9 @@ public final class Globs {
             }
         }
         Listing listing = listEntries(directoryUri, pattern);
+        recordLiteralNames(
+                directoryUri, segments[0], isLastSegment ? listing.objects().keySet() : Set.of());
+        recordLiteralNames(directoryUri, segments[0] + "/", listing.directoryUris());
         for (Map.Entry<String, ObjectInfo> file : listing.objects().entrySet()) {
             if (!pattern.matchesPath(file.getKey().substring(directoryUri.length()))) {
                 continue;
@@ -352,8 +364,10 @@ public final class Globs {
         GlobPattern fileInDirectory = GlobPattern.compileGlob(directoryPrefix + "*");
         GlobPattern nestedFile = GlobPattern.compileGlob(directoryPrefix + "**");
         GlobPattern anyPath = GlobPattern.compileGlob("**");
-        for (Map.Entry<String, ObjectInfo> entry :
-                listEntries(directoryUri, file).objects().entrySet()) {
+        SortedMap<String, ObjectInfo> objects = listEntries(directoryUri, file).objects();
+        recordLiteralNames(directoryUri, glob, objects.keySet());
+        recordLiteralNames(directoryUri, directoryPrefix + "*", objects.keySet());
+        for (Map.Entry<String, ObjectInfo> entry : objects.entrySet()) {
             String uri = entry.getKey();
             ObjectInfo object = entry.getValue();
             String path = uri.substring(directoryUri.length());
@@ -367,6 +381,15 @@ public final class Globs {
                 recordUnresolvedEntry(uri);
             }
         }
+    }
+
+    private void recordLiteralNames(String directoryUri, String glob, Set<String> uris) {
+        LiteralNames.selectBracketedUris(directoryUri, glob, uris)
+                .forEach(
+                        uri ->
+                                omissionCausesByUri.put(
+                                        uri,
+                                        "whose name has brackets, which are a wildcard in a glob; write \\[ for the character"));
     }
 
     private void recordDanglingLink(String uri) {
@@ -388,10 +411,11 @@ public final class Globs {
     private void addFile(String uri, ObjectInfo object) {
         switch (names.classifyFile(uri, object.length())) {
             case DATA -> {
-                if (unlistedUris.contains(uri)
-                        && !(wholePattern.isLiteral()
-                                && wholePattern.literalPrefix().equals(uri))) {
-                    unlistedMatchUris.add(uri);
+                if (!(wholePattern.isLiteral() && wholePattern.literalPrefix().equals(uri))) {
+                    wildcardMatchUris.add(uri);
+                    if (unlistedUris.contains(uri)) {
+                        unlistedMatchUris.add(uri);
+                    }
                 }
                 matches.put(uri, object);
                 hasMatch = true;
@@ -399,7 +423,7 @@ public final class Globs {
             case AMBIGUOUS ->
                     omissionCausesByUri.put(
                             uri,
-                            "because a name in its path starts with '_'; write {*,_name} to read it, or [!_]* to exclude it");
+                            "because a name in its path starts with '_' or is that of a temporary directory; write {*,_name} to read it, or a pattern such as [!_]* to exclude it");
             case AUXILIARY -> {}
         }
     }

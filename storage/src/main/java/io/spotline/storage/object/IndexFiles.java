@@ -46,6 +46,8 @@ public final class IndexFiles {
         }
         String stem = uri.substring(0, periodIndex);
         return inputUris.contains(stem)
-                || (extension.equals("bai") && inputUris.contains(stem + ".bam"));
+                || (extension.equals("bai") && inputUris.contains(stem + ".bam"))
+                || (extension.equals("crai") && inputUris.contains(stem + ".cram"))
+                || (extension.equals("csi") && inputUris.contains(stem + ".bam"));
     }
 }

@@ -10,14 +10,19 @@ public final class InputNames {
         DATA,
         /** A marker or a temporary file. */
         AUXILIARY,
-        /** Has a leading underscore, with which Hadoop hides a name and a shell does not. */
+        /**
+         * Has a leading underscore, with which Hadoop hides a name and a shell does not, or is in a
+         * directory with the name of a temporary file.
+         */
         AMBIGUOUS
     }
 
+    private static final Pattern AUXILIARY_DIRECTORY_NAME =
+            Pattern.compile("_(parts|temporary|te?mp|_MACOSX)");
     private static final Pattern AUXILIARY_NAME =
             Pattern.compile(
-                    "_(SUCCESS|FAILED|manifest\\.json|parts|temporary|te?mp|logs|metadata|common_metadata"
-                            + "|spark_metadata|delta_log|started_\\d+|committed_\\w+|_MACOSX)"
+                    AUXILIARY_DIRECTORY_NAME
+                            + "|_(SUCCESS|FAILED|manifest\\.json|metadata|common_metadata)"
                             + "|Thumbs\\.db|desktop\\.ini|~\\$.*"
                             + "|.*(~|_\\$folder\\$|\\.(tmp|_COPYING_|partial|filepart|crdownload|inprogress))");
 
@@ -33,10 +38,13 @@ public final class InputNames {
                         .toList();
     }
 
+    /** The {@code uri} of a directory ends in a slash. */
     public Kind classifyFile(String uri, long length) {
         Kind fileKind = Kind.DATA;
-        for (String name : uri.split("/", -1)) {
-            Kind kind = classifyName(name);
+        String[] names = uri.split("/", -1);
+        for (int index = 0; index < names.length; index++) {
+            String name = names[index];
+            Kind kind = index < names.length - 1 ? classifyDirectoryName(name) : classifyName(name);
             if (kind == Kind.DATA
                     || explicitPatterns.stream().anyMatch(pattern -> pattern.matchesPath(name))) {
                 continue;
@@ -51,6 +59,14 @@ public final class InputNames {
 
     public static boolean isAuxiliaryName(String name) {
         return AUXILIARY_NAME.matcher(name).matches();
+    }
+
+    private static Kind classifyDirectoryName(String name) {
+        if (AUXILIARY_DIRECTORY_NAME.matcher(name).matches()) {
+            return Kind.AUXILIARY;
+        }
+        // A partition directory can have any value.
+        return name.contains("=") || classifyName(name) == Kind.DATA ? Kind.DATA : Kind.AMBIGUOUS;
     }
 
     private static Kind classifyName(String name) {

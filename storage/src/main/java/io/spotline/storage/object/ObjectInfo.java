@@ -9,9 +9,20 @@ import org.jspecify.annotations.Nullable;
  * @param logicalUri the URI that globs match and jobs see, which differs from {@code uri} only for
  *     a file of a committed S3 output
  * @param storageClass that of S3, or empty if it is unknown or the standard one
+ * @param uploadMillis when S3 received the object, since 1970, or 0 if that is unknown
  */
 public record ObjectInfo(
-        String uri, long length, String etag, String logicalUri, String storageClass) {
+        String uri,
+        long length,
+        String etag,
+        String logicalUri,
+        String storageClass,
+        long uploadMillis) {
+    public ObjectInfo(
+            String uri, long length, String etag, String logicalUri, String storageClass) {
+        this(uri, length, etag, logicalUri, storageClass, 0);
+    }
+
     public ObjectInfo(String uri, long length, String etag, String logicalUri) {
         this(uri, length, etag, logicalUri, "");
     }

@@ -87,7 +87,8 @@ public final class S3ObjectStore implements ObjectStore {
                             uri,
                             response.contentLength(),
                             response.eTag(),
-                            response.storageClassAsString()));
+                            response.storageClassAsString(),
+                            response.lastModified()));
         } catch (ObjectNotFoundException _) {
             return Optional.empty();
         }
@@ -114,7 +115,8 @@ public final class S3ObjectStore implements ObjectStore {
                                                 bucketUri + entry.key(),
                                                 entry.size(),
                                                 entry.eTag(),
-                                                entry.storageClassAsString()))
+                                                entry.storageClassAsString(),
+                                                entry.lastModified()))
                         .toList(),
                 response.commonPrefixes().stream()
                         .map(entry -> bucketUri + entry.prefix())
@@ -125,9 +127,18 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     private static ObjectInfo createInfo(
-            String uri, long length, String etag, @Nullable String storageClass) {
+            String uri,
+            long length,
+            String etag,
+            @Nullable String storageClass,
+            @Nullable Instant uploadTime) {
         return new ObjectInfo(
-                uri, length, quoteEtag(etag), uri, Objects.requireNonNullElse(storageClass, ""));
+                uri,
+                length,
+                quoteEtag(etag),
+                uri,
+                Objects.requireNonNullElse(storageClass, ""),
+                uploadTime == null ? 0 : uploadTime.toEpochMilli());
     }
 
     private ListObjectsV2Response sendList(ListObjectsV2Request request) throws IOException {

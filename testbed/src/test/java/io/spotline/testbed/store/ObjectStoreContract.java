@@ -288,6 +288,58 @@ abstract class ObjectStoreContract implements ExportContract {
     }
 
     @Test
+    void skipsNoDirectoryForTheNameOfAMarkerOrTemporaryFile() throws IOException {
+        putObjects("a/type=.tmp/1", "a/type=x~/1", "b/1", "b/run.partial/2", "c/1", "c/_logs/2");
+
+        assertThat(expandGlob("a/**")).containsExactly("a/type=.tmp/1", "a/type=x~/1");
+        assertThat(expandGlob("a/*/1")).hasSize(2);
+        assertThatThrownBy(() -> expandGlob("b/**"))
+                .hasMessageContaining("b/run.partial/2, because");
+        assertThatThrownBy(() -> expandGlob("c/**")).hasMessageContaining("c/_logs/2, because");
+        assertThat(expandGlob("b/*.partial/*")).containsExactly("b/run.partial/2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"_delta_log", "_spark_metadata", ".hoodie"})
+    void refusesTheFilesOfATableWithATransactionLog(String logName) throws IOException {
+        putObjects("t/day=1/0.parquet", "t/" + logName + "/0.json", "u/0.parquet");
+
+        for (String glob : List.of("t/**", "**/*.parquet", "t/*/*.parquet", "t/day=1")) {
+            assertThatIllegalArgumentException()
+                    .as(glob)
+                    .isThrownBy(() -> expandGlob(glob))
+                    .withMessageContaining(logName);
+        }
+        assertThat(expandGlob("t/day=1/0.parquet")).hasSize(1);
+        assertThat(expandGlob("u/*.parquet")).hasSize(1);
+    }
+
+    @Test
+    void refusesAPatternThatIsAlsoTheNameOfAFile() throws IOException {
+        putObjects("a/S[1].fq", "a/S1.fq", "a/S{1}.fq", "a/S2.fq", "r[1]/x", "r1/x", "r{1}/x");
+
+        for (String glob :
+                List.of(
+                        "a/S[1].fq",
+                        "a/S[1].*",
+                        "*/S[1].fq",
+                        "**/S[1].fq",
+                        "r[1]/x",
+                        "r[1]",
+                        "**/r[1]",
+                        "a/S{1}.fq",
+                        "r{1}/*")) {
+            assertThatIllegalArgumentException()
+                    .as(glob)
+                    .isThrownBy(() -> expandGlob(glob))
+                    .withMessageContaining("for the character");
+        }
+        assertThat(expandGlob("a/S\\[1].fq")).containsExactly("a/S[1].fq");
+        assertThat(expandGlob("a/S\\{1}.fq")).containsExactly("a/S{1}.fq");
+        assertThat(expandGlob("a/S[12].fq")).containsExactly("a/S1.fq", "a/S2.fq");
+    }
+
+    @Test
     void findsOutputInWhichAnotherJobHasWritten() throws IOException {
         finishJob(store, writeAttempts(store, base + "runs/monday", 1));
         finishJob(store, writeAttempts(store, base + "runs/tuesday", 2));

@@ -263,14 +263,7 @@ final class ChunkReader {
 
     private void readDictionary(int count, ByteBuffer stored) throws IOException {
         PageDecompressor.decompressPage(getCodec(), stored, page.duplicate());
-        int[] rows = new int[Math.min(count, page.limit())];
-        for (int row = 0; row < rows.length; row++) {
-            rows[row] = row;
-        }
-        dictionary = new Vector(converter, rows.length);
-        pageValues.openPage(page, Encoding.PLAIN, count);
-        pageValues.decodeValues(
-                new PageValues.Selection(count, rows, 0, rows, 0, count), null, dictionary);
+        dictionary = pageValues.decodeDictionary(page, count);
         values.dictionary = values.hasObjects ? dictionary : null;
     }
 

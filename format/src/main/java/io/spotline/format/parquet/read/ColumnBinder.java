@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches record components with the columns of one file. */
 record ColumnBinder(boolean allowsMissingColumns) {
+    private static final ValueConverter DISCARDING_CONVERTER =
+            new ValueConverter(null, (_, _, _) -> 0, null, value -> value);
+
     static Optional<ParquetColumn> findColumn(
             RecordComponent component, List<ParquetColumn> columns) {
         List<String> names = columns.stream().map(ParquetColumn::name).toList();
@@ -49,7 +52,7 @@ record ColumnBinder(boolean allowsMissingColumns) {
         }
         ValueConverter converter =
                 column.kind() == Kind.NULL
-                        ? new ValueConverter(null, (_, _, _) -> 0, null, value -> value)
+                        ? DISCARDING_CONVERTER
                         : ValueConverter.createConverter(column, rawType, decimal);
         if (converter == null) {
             throw new MalformedRecordException(
@@ -77,12 +80,26 @@ record ColumnBinder(boolean allowsMissingColumns) {
                     field.map(found -> bindColumn(component, found))
                             .orElseGet(NestedReader.Absent::new));
         }
-        var reader = new NestedReader.Struct(column, fields, RecordHandles.getConstructor(type));
-        if (reader.leaves.isEmpty()) {
-            throw new MalformedRecordException(
-                    "column \"%s\" has no field of %s"
-                            .formatted(column.name(), type.getSimpleName()));
+        if (fields.stream().allMatch(field -> field.leaves.isEmpty())) {
+            fields.add(bindLevels(column));
         }
-        return reader;
+        return new NestedReader.Struct(column, fields, RecordHandles.getConstructor(type));
+    }
+
+    /**
+     * Returns a reader of one primitive column in {@code column}, whose levels tell which rows are
+     * null.
+     */
+    private static NestedReader bindLevels(ParquetColumn column) {
+        if (column.chunkIndex() >= 0) {
+            return new NestedReader.Leaf(new ChunkReader(column, DISCARDING_CONVERTER));
+        } else if (column.children().isEmpty()) {
+            throw new MalformedRecordException(
+                    "column \"%s\" has no readable field".formatted(column.name()));
+        }
+        NestedReader child = bindLevels(column.children().getFirst());
+        return column.kind() == Kind.LIST
+                ? new NestedReader.Sequence(column, child, List.class)
+                : child;
     }
 }

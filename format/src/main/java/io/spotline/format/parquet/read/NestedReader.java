@@ -113,6 +113,9 @@ abstract sealed class NestedReader {
         private final Constructor<?> constructor;
         private final Class<?>[] fieldTypes;
 
+        /**
+         * Any {@code fields} after the parameters of {@code constructor} are read and discarded.
+         */
         Struct(ParquetColumn column, List<NestedReader> fields, Constructor<?> constructor) {
             this.column = column;
             this.fields = fields;
@@ -127,12 +130,15 @@ abstract sealed class NestedReader {
                 skipEntry();
                 return null;
             }
-            @Nullable Object[] values = new Object[fields.size()];
+            @Nullable Object[] values = new Object[fieldTypes.length];
             for (int index = 0; index < values.length; index++) {
                 values[index] = fields.get(index).readValue();
                 if (values[index] == null && fieldTypes[index].isPrimitive()) {
                     throw createNullException(column.name(), fieldTypes[index]);
                 }
+            }
+            for (int index = values.length; index < fields.size(); index++) {
+                fields.get(index).readValue();
             }
             try {
                 return constructor.newInstance(values);

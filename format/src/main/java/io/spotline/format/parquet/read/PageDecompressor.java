@@ -51,7 +51,7 @@ final class PageDecompressor {
                             Zstd.decompressByteArray(
                                     output, start, expectedLength, input, offset, length);
                     case LZ4_RAW -> decompressLz4(source, length, target);
-                    case LZ4 -> decompressHadoopLz4(source, target);
+                    case LZ4 -> decompressLegacyLz4(source, target);
                     case GZIP, BROTLI -> {
                         InputStream stored = new ByteArrayInputStream(input, offset, length);
                         try (InputStream content =
@@ -69,6 +69,20 @@ final class PageDecompressor {
             throw new MalformedRecordException(
                     "a page has %d bytes, expected %d".formatted(actualLength, expectedLength));
         }
+    }
+
+    /**
+     * The codec LZ4 has Hadoop's frames in files of parquet-java, and none in those of fastparquet.
+     */
+    private static int decompressLegacyLz4(ByteBuffer source, ByteBuffer target) {
+        try {
+            if (decompressHadoopLz4(source.duplicate(), target.duplicate()) == target.remaining()) {
+                return target.remaining();
+            }
+        } catch (RuntimeException _) {
+            // The page has no frames, or it is damaged, which the raw block then reports.
+        }
+        return decompressLz4(source, source.remaining(), target);
     }
 
     /** A frame is its uncompressed length and its blocks, each after its compressed length. */

@@ -3,12 +3,14 @@ package io.spotline.format.parquet.read;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.Objects.requireNonNull;
 
+import io.spotline.api.MalformedRecordException;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ValuesType;
@@ -82,6 +84,30 @@ final class PageValues {
         }
     }
 
+    /** Decodes the dictionary page {@code content}, which has {@code entryCount} values. */
+    Vector decodeDictionary(ByteBuffer content, int entryCount) throws IOException {
+        int[] rows = IntStream.range(0, Math.min(entryCount, content.limit())).toArray();
+        Vector dictionary = new Vector(converter, rows.length);
+        int offset = content.position();
+        try {
+            openPage(content, Encoding.PLAIN, entryCount);
+            decodeValues(new Selection(entryCount, rows, 0, rows, 0, entryCount), null, dictionary);
+        } catch (MalformedRecordException | ArithmeticException _) {
+            openPage(content.position(offset), Encoding.PLAIN, entryCount);
+            for (int index = 0; index < entryCount; index++) {
+                try {
+                    decodeValues(
+                            new Selection(1, rows, index, rows, index, index + 1),
+                            null,
+                            dictionary);
+                } catch (MalformedRecordException | ArithmeticException failure) {
+                    dictionary.failuresByEntry.put(index, failure);
+                }
+            }
+        }
+        return dictionary;
+    }
+
     void decodeValues(Selection selection, @Nullable Vector dictionary, Vector target) {
         if (indexDecoder != null) {
             decodeEntries(
@@ -122,6 +148,12 @@ final class PageValues {
             }
         } else {
             decoder.readSelected(selection, indexes);
+        }
+        for (int index = start; !dictionary.failuresByEntry.isEmpty() && index < end; index++) {
+            RuntimeException failure = dictionary.failuresByEntry.get(indexes[index]);
+            if (failure != null) {
+                throw failure;
+            }
         }
         if (target.hasObjects) {
             for (int index = start; index < end; index++) {

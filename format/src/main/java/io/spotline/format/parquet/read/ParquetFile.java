@@ -119,6 +119,11 @@ public final class ParquetFile {
         return root.children();
     }
 
+    /** Returns the name and version of the program that wrote the file, or an empty text. */
+    String getWriter() {
+        return Objects.requireNonNullElse(footer.getCreated_by(), "");
+    }
+
     public long getRowCount() {
         return getRowGroups().stream().mapToLong(RowGroup::getNum_rows).sum();
     }

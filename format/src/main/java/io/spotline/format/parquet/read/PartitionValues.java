@@ -3,28 +3,56 @@ package io.spotline.format.parquet.read;
 import static java.lang.invoke.MethodType.methodType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.api.Decimal;
 import io.spotline.api.MalformedRecordException;
+import io.spotline.format.source.FieldParsers;
+import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.net.URLDecoder;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The columns that a file's {@code key=value} directories give. */
 public final class PartitionValues {
-    // Those of Hive, Spark and pyarrow, and that of DuckDB.
-    private static final Set<String> NULL_MARKERS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL");
+    /** DuckDB's null before version 1.5, and an ordinary text for other writers. */
+    public static final String NULL_TEXT = "NULL";
+
+    private static final String NULL_MARKER = "__HIVE_DEFAULT_PARTITION__";
+    private static final Pattern NULL_TEXT_WRITER =
+            Pattern.compile("DuckDB(?: version v(?:0|1\\.[0-4])\\..*)?");
+    private static final Pattern DATE_PREFIX = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+    private static final DateTimeFormatter TIME_FORMAT =
+            new DateTimeFormatterBuilder()
+                    .append(DateTimeFormatter.ISO_LOCAL_DATE)
+                    .optionalStart()
+                    .appendLiteral('T')
+                    .append(DateTimeFormatter.ISO_LOCAL_TIME)
+                    .optionalStart()
+                    .parseLenient()
+                    .appendOffset("+HH", "Z")
+                    .optionalEnd()
+                    .optionalEnd()
+                    .parseDefaulting(ChronoField.HOUR_OF_DAY, 0)
+                    .parseDefaulting(ChronoField.OFFSET_SECONDS, 0)
+                    .toFormatter(Locale.ROOT)
+                    .withResolverStyle(ResolverStyle.STRICT);
 
     private PartitionValues() {}
 
-    /** Returns each key's value, which is empty for null. */
+    /** Returns each key's value, which is empty for null. Of equal keys, the last one counts. */
     public static Map<String, Optional<String>> parseUri(String fileUri) {
         Map<String, Optional<String>> valuesByKey = new LinkedHashMap<>();
         String[] names = fileUri.split("/", -1);
@@ -33,7 +61,7 @@ public final class PartitionValues {
             if (pair.length == 2 && !pair[0].isEmpty()) {
                 valuesByKey.put(
                         decodeName(pair[0]),
-                        NULL_MARKERS.contains(pair[1])
+                        pair[1].equals(NULL_MARKER)
                                 ? Optional.empty()
                                 : Optional.of(decodeName(pair[1])));
             }
@@ -46,50 +74,47 @@ public final class PartitionValues {
                 name.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
     }
 
-    /** Converts a directory's value, or a string column's value for an enum or a char. */
-    static Object parseText(String text, Class<?> javaType) {
-        Class<?> type = methodType(javaType).unwrap().returnType();
-        try {
-            if (type == String.class) {
-                return text;
-            } else if (type == long.class) {
-                return Long.valueOf(text);
-            } else if (type == int.class) {
-                return text.lastIndexOf('-') > 0
-                        ? Math.toIntExact(LocalDate.parse(text).toEpochDay())
-                        : Integer.parseInt(text);
-            } else if (type == short.class) {
-                return Short.valueOf(text);
-            } else if (type == byte.class) {
-                return Byte.valueOf(text);
-            } else if (type == double.class) {
-                return Double.valueOf(text);
-            } else if (type == float.class) {
-                return Float.valueOf(text);
-            } else if (type == boolean.class && text.matches("(?i)true|false")) {
-                return Boolean.valueOf(text);
-            } else if (type == char.class && text.length() == 1) {
-                return text.charAt(0);
-            } else if (type == BigDecimal.class) {
-                return new BigDecimal(text);
-            } else if (type == LocalDate.class) {
-                return LocalDate.parse(text);
-            } else if (type == Instant.class) {
-                return LocalDateTime.parse(text.replace(' ', 'T')).toInstant(ZoneOffset.UTC);
-            } else if (type.isEnum()) {
-                return Arrays.stream(type.getEnumConstants())
-                        .filter(constant -> ((Enum<?>) constant).name().equals(text))
-                        .findFirst()
-                        .orElseThrow(() -> createException(text, type));
-            }
-        } catch (NumberFormatException | DateTimeException _) {
-            throw createException(text, type);
+    /** Converts the directory {@code key=text} of a file whose footer names {@code writer}. */
+    static @Nullable Object parseValue(
+            String key, String text, RecordComponent component, String writer) {
+        Class<?> type = methodType(component.getType()).unwrap().returnType();
+        if (text.equals(NULL_TEXT)
+                && (!canHoldNullText(type) || NULL_TEXT_WRITER.matcher(writer).matches())) {
+            return null;
         }
-        throw createException(text, type);
+        try {
+            return parseText(text, type, component.getAnnotation(Decimal.class));
+        } catch (MalformedRecordException | ArithmeticException | DateTimeException cause) {
+            throw new MalformedRecordException(
+                    "the directory %s=%.80s is not exactly a value of the column's type: %s"
+                            .formatted(key, text, cause.getMessage()));
+        }
     }
 
-    private static MalformedRecordException createException(String text, Class<?> type) {
-        return new MalformedRecordException(
-                "\"%.80s\" is not a value of %s".formatted(text, type.getSimpleName()));
+    private static boolean canHoldNullText(Class<?> type) {
+        return type == String.class
+                || (type.isEnum()
+                        && Arrays.stream(type.getEnumConstants())
+                                .anyMatch(
+                                        constant -> ((Enum<?>) constant).name().equals(NULL_TEXT)));
+    }
+
+    /** As in a column, a date can be an int, and a timestamp or an unscaled decimal a long. */
+    private static Object parseText(String text, Class<?> type, @Nullable Decimal decimal) {
+        boolean hasDate = DATE_PREFIX.matcher(text).lookingAt();
+        if (decimal != null && type != double.class) {
+            BigDecimal value =
+                    ((BigDecimal) FieldParsers.parseText(text, BigDecimal.class))
+                            .setScale(decimal.scale(), RoundingMode.UNNECESSARY);
+            return type == BigDecimal.class
+                    ? value
+                    : FieldParsers.parseText(value.unscaledValue().toString(), type);
+        } else if (type == Instant.class || (type == long.class && hasDate)) {
+            Instant time = TIME_FORMAT.parse(text.replace(' ', 'T'), Instant::from);
+            return type == Instant.class ? time : ValueConverter.convertToMicros(time);
+        } else if (type == int.class && hasDate) {
+            return Math.toIntExact(LocalDate.parse(text).toEpochDay());
+        }
+        return FieldParsers.parseText(text, type);
     }
 }

@@ -74,7 +74,13 @@ final class SplitReader {
         }
         Object value =
                 key.flatMap(name -> texts.getOrDefault(name, Optional.empty()))
-                        .map(text -> PartitionValues.parseText(text, component.getType()))
+                        .map(
+                                text ->
+                                        PartitionValues.parseValue(
+                                                key.orElseThrow(),
+                                                text,
+                                                component,
+                                                file.getWriter()))
                         .orElse(null);
         Vector vector = new Vector();
         Arrays.fill(vector.objects, value);
@@ -132,8 +138,10 @@ final class SplitReader {
     private static boolean overlapsBounds(
             ValueFilter filter, ParquetFile.Bounds bounds, ValueConverter converter) {
         try {
-            return filter.overlapsRange(
-                    converter.decodeBound(bounds.min()), converter.decodeBound(bounds.max()));
+            Object min = converter.decodeBound(bounds.min());
+            Object max = converter.decodeBound(bounds.max());
+            // For an ordered categorical, fastparquet stores the bounds in the categories' order.
+            return ValueFilter.compareValues(min, max) > 0 || filter.overlapsRange(min, max);
         } catch (MalformedRecordException | ArithmeticException | NumberFormatException _) {
             // A bound need not be a value: writers truncate long ones.
             return true;

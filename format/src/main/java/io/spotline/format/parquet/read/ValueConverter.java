@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.spotline.api.Decimal;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.format.parquet.read.ParquetColumn.Kind;
+import io.spotline.format.source.FieldParsers;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * {@code decodeObject}. Otherwise it is a number: an integer, 0 or 1, or the bits of a double.
  *
  * @param decodeNumber for a column of bytes whose values are numbers
- * @param mapNumber applies to each number, and throws {@link ArithmeticException} if it overflows
+ * @param mapNumber applies to each number, and throws {@link ArithmeticException} if it is inexact
  * @param boxNumber gives the Java value of a mapped number
  */
 record ValueConverter(
@@ -38,6 +39,7 @@ record ValueConverter(
     private static final long SECONDS_PER_DAY = 86_400;
     private static final int MICROS_SCALE = 6;
     private static final int NANOS_SCALE = 9;
+    private static final int EXACT_DOUBLE_DIGIT_COUNT = 15;
 
     @FunctionalInterface
     interface ObjectDecoder {
@@ -96,24 +98,30 @@ record ValueConverter(
             int targetScale = decimal == null ? scale : decimal.scale();
             if (targetScale < scale) {
                 return null;
+            } else if (hasBytes) {
+                return decodeObjects(
+                        (bytes, offset, length) -> {
+                            var value =
+                                    new BigDecimal(new BigInteger(bytes, offset, length), scale);
+                            return type == double.class
+                                    ? (Object) convertToDouble(value)
+                                    : value.setScale(targetScale);
+                        });
             }
-            return hasBytes
-                    ? decodeObjects(
-                            (bytes, offset, length) ->
-                                    convertDecimal(
-                                            new BigDecimal(
-                                                    new BigInteger(bytes, offset, length), scale),
-                                            type,
-                                            targetScale))
-                    : mapNumbers(
-                            widen,
+            LongFunction<BigDecimal> createDecimal =
+                    value ->
+                            isUnsignedLong && value < 0
+                                    ? new BigDecimal(Long.toUnsignedString(value))
+                                    : BigDecimal.valueOf(
+                                            widen == null ? value : widen.applyAsLong(value),
+                                            scale);
+            return type == double.class
+                    ? mapNumbers(
                             value ->
-                                    convertDecimal(
-                                            isUnsignedLong && value < 0
-                                                    ? new BigDecimal(Long.toUnsignedString(value))
-                                                    : BigDecimal.valueOf(value, scale),
-                                            type,
-                                            targetScale));
+                                    Double.doubleToRawLongBits(
+                                            convertToDouble(createDecimal.apply(value))),
+                            Double::longBitsToDouble)
+                    : mapNumbers(null, value -> createDecimal.apply(value).setScale(targetScale));
         }
         int addedScale = (decimal == null ? 0 : decimal.scale()) - scale;
         LongFunction<Object> box;
@@ -155,8 +163,18 @@ record ValueConverter(
                 box);
     }
 
-    private static Object convertDecimal(BigDecimal value, Class<?> type, int scale) {
-        return type == double.class ? (Object) value.doubleValue() : value.setScale(scale);
+    /** A fraction, such as 0.1, is exact if the double has it as its shortest notation. */
+    private static double convertToDouble(BigDecimal value) {
+        double result = value.doubleValue();
+        if (value.precision() > EXACT_DOUBLE_DIGIT_COUNT
+                && (Double.isInfinite(result)
+                        || (value.compareTo(new BigDecimal(result)) != 0
+                                && (Math.rint(result) == result
+                                        || value.compareTo(BigDecimal.valueOf(result)) != 0)))) {
+            throw new ArithmeticException(
+                    "a double cannot hold the value %s exactly".formatted(value.toPlainString()));
+        }
+        return result;
     }
 
     private static long decodeBigEndian(byte[] bytes, int offset, int length) {
@@ -208,18 +226,28 @@ record ValueConverter(
             return null;
         } else if (isInt96) {
             NumberDecoder decodeMicros =
-                    (bytes, offset, _) -> {
-                        Instant time = decodeInt96(bytes, offset);
-                        return Math.multiplyExact(time.getEpochSecond(), 1_000_000)
-                                + time.getNano() / 1000;
-                    };
+                    (bytes, offset, _) -> convertToMicros(decodeInt96(bytes, offset));
             return new ValueConverter(null, decodeMicros, null, value -> value);
         }
-        LongUnaryOperator convertToMicros =
+        LongUnaryOperator scaleToMicros =
                 column.scale() < MICROS_SCALE
                         ? millis -> Math.multiplyExact(millis, 1000)
-                        : nanos -> Math.floorDiv(nanos, 1000);
-        return mapNumbers(column.scale() == MICROS_SCALE ? null : convertToMicros, value -> value);
+                        : nanos ->
+                                nanos % 1000 == 0
+                                        ? nanos / 1000
+                                        : convertToMicros(Instant.EPOCH.plusNanos(nanos));
+        return mapNumbers(column.scale() == MICROS_SCALE ? null : scaleToMicros, value -> value);
+    }
+
+    /** Throws {@link ArithmeticException} unless a long holds {@code time} exactly. */
+    static long convertToMicros(Instant time) {
+        if (time.getNano() % 1000 != 0) {
+            throw new ArithmeticException(
+                    "the time %s has nanoseconds, which only a component of type Instant can hold"
+                            .formatted(time));
+        }
+        return Math.addExact(
+                Math.multiplyExact(time.getEpochSecond(), 1_000_000), time.getNano() / 1000);
     }
 
     private static Instant decodeInt96(byte[] bytes, int offset) {
@@ -246,7 +274,7 @@ record ValueConverter(
         } else if (type == char.class || type.isEnum()) {
             return decodeObjects(
                     (bytes, offset, length) ->
-                            PartitionValues.parseText(decodeText(bytes, offset, length), type));
+                            FieldParsers.parseText(decodeText(bytes, offset, length), type));
         }
         return null;
     }

@@ -96,8 +96,14 @@ sealed interface ValueFilter {
         return ((Number) integer).longValue();
     }
 
+    /** As in SQL, -0.0 equals 0.0, and NaN is the greatest number. */
     @SuppressWarnings("unchecked") // createFilter has checked the type.
-    private static int compareValues(Object first, Object second) {
+    static int compareValues(Object first, Object second) {
+        if (first instanceof Double || first instanceof Float) {
+            // The addition turns -0.0 into 0.0.
+            return Double.compare(
+                    ((Number) first).doubleValue() + 0.0, ((Number) second).doubleValue() + 0.0);
+        }
         return first instanceof String text && !text.equals(second)
                 ? Arrays.compareUnsigned(text.getBytes(UTF_8), ((String) second).getBytes(UTF_8))
                 : ((Comparable<Object>) first).compareTo(second);

@@ -1,5 +1,7 @@
 package io.spotline.format.parquet.read;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ final class Vector {
     // For objects with a dictionary, the entry of each row, or NO_ENTRY for one in objects.
     final int[] entryIndexes;
     @Nullable Vector dictionary;
+    // For a dictionary, why some entries have no value. Only a row with such an entry fails.
+    final Map<Integer, RuntimeException> failuresByEntry = new HashMap<>();
     // If false, isNull is stale.
     boolean hasNulls;
 

@@ -1,0 +1,57 @@
+package io.spotline.storage.input;
+
+import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StoreAccessDeniedException;
+import java.io.IOException;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Refuses the Parquet files of a table with a transaction log. Its directory also has overwritten
+ * and uncommitted files, which only the log tells from the current ones.
+ */
+final class TableLogs {
+    // Those of Delta Lake, of Spark's streaming sink, and of Hudi.
+    private static final List<String> LOG_DIRECTORIES =
+            List.of("_delta_log/", "_spark_metadata/", ".hoodie/");
+
+    private TableLogs() {}
+
+    /**
+     * Throws {@link IllegalArgumentException} if a directory around one of {@code fileUris}, which
+     * {@code glob} has matched, has a log.
+     */
+    static void checkFiles(ObjectStore store, String glob, List<String> fileUris)
+            throws IOException {
+        SortedSet<String> logUris = new TreeSet<>();
+        for (String uri : fileUris) {
+            if (!uri.endsWith(".parquet")
+                    || LOG_DIRECTORIES.stream().anyMatch(name -> uri.contains("/" + name))) {
+                continue;
+            }
+            for (int index = uri.lastIndexOf('/');
+                    index > uri.indexOf("//") + 1;
+                    index = uri.lastIndexOf('/', index - 1)) {
+                String directoryUri = uri.substring(0, index + 1);
+                // A table can have thousands of partition directories, and none has a log.
+                if (!directoryUri.substring(uri.lastIndexOf('/', index - 1)).contains("=")) {
+                    LOG_DIRECTORIES.forEach(name -> logUris.add(directoryUri + name));
+                }
+            }
+        }
+        ConcurrentLookups.lookUpAll(List.copyOf(logUris), logUri -> checkLog(store, glob, logUri));
+    }
+
+    private static void checkLog(ObjectStore store, String glob, String logUri) throws IOException {
+        try {
+            if (store.containsEntry(logUri, /* recursive= */ false, _ -> true)) {
+                throw new IllegalArgumentException(
+                        "glob=%s matches files of a table with the transaction log %s, which is unsupported, so it could read overwritten rows; export the table as plain Parquet, or name its current files without a wildcard"
+                                .formatted(glob, logUri));
+            }
+        } catch (StoreAccessDeniedException _) {
+            // A policy usually allows no listing above the data.
+        }
+    }
+}
