@@ -33,18 +33,38 @@ record ScanLowering(JobBuilder job, Plan.Scan scan, List<Operand> keyConditions)
     private record Bounds(long min, long max) {}
 
     Rows lowerScan() {
-        for (Column column : scan.columns()) {
-            if (column.type() instanceof SqlType.Unreadable(String cause)) {
-                throw new QueryException(
-                        "cannot read the column \"%s\" of %s: %s"
-                                .formatted(column, scan.table().glob(), cause));
-            }
-        }
+        scan.columns().forEach(column -> checkReadable(column.toString(), column.type()));
         return switch (scan.table().format()) {
             case Table.Format.Parquet _ -> readParquet();
             case Table.Format.Csv csv -> readCsv(csv);
             case Table.Format.Sequencing format -> readSequencing(format);
         };
+    }
+
+    private void checkReadable(String columnName, SqlType type) {
+        if (type instanceof SqlType.Unreadable(String cause)) {
+            throw new QueryException(
+                    "cannot read the column \"%s\" of %s: %s"
+                            .formatted(columnName, scan.table().glob(), cause));
+        }
+    }
+
+    /**
+     * Adds the columns whose names differ from a selected one only in case, since the reader would
+     * otherwise take one for the other.
+     */
+    private List<Table.StoredColumn> listParquetColumns() {
+        List<Table.StoredColumn> stored =
+                new ArrayList<>(scan.columns().stream().map(scan.table()::getColumn).toList());
+        for (Table.StoredColumn other : scan.table().columns()) {
+            if (!stored.contains(other)
+                    && stored.stream()
+                            .anyMatch(column -> column.name().equalsIgnoreCase(other.name()))) {
+                checkReadable(other.name(), other.type());
+                stored.add(other);
+            }
+        }
+        return stored;
     }
 
     private Rows readParquet() {
@@ -65,8 +85,7 @@ record ScanLowering(JobBuilder job, Plan.Scan scan, List<Operand> keyConditions)
                                                     Steps.class, "selectValues", name, values)));
         }
         conditions.addAll(keyConditions);
-        List<Table.StoredColumn> stored =
-                scan.columns().stream().map(scan.table()::getColumn).toList();
+        List<Table.StoredColumn> stored = listParquetColumns();
         // To count rows, it reads a column that no file has.
         RowType type =
                 describeRecord(
