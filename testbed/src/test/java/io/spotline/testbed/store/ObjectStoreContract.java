@@ -260,6 +260,17 @@ abstract class ObjectStoreContract implements ExportContract {
     }
 
     @Test
+    void findsTheUploadTimeOfAMatch() throws IOException {
+        assumeTrue(StorageUris.isS3Uri(base), "a local file has no upload time");
+        putObjects("a");
+
+        for (String glob : List.of("a", "a*")) {
+            assertThat(Globs.expandGlob(store, base + glob).getFirst().uploadMillis() / 1000)
+                    .isEqualTo(store.readModificationTime(base + "a").getEpochSecond());
+        }
+    }
+
+    @Test
     void refusesAbsentAlternative() throws IOException {
         putObjects("a.txt", "a/1.txt");
         for (String glob : List.of("{a,b}.txt", "{a,b}/*.txt", "{a,b}*.txt")) {
