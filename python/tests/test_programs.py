@@ -404,3 +404,153 @@ def test_function_can_use_child_processes(program: Program) -> None:
             return values, os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
         assert run_remotely(evaluate) == ["([4, 4], 7)"]
         """)
+
+
+CHANGED_MODULES = {
+    "module_getattr": (
+        """
+        VALUES = {"factor": 1}
+        def __getattr__(name):
+            if name == "factor": return VALUES[name]
+            raise AttributeError(name)
+        """,
+        """
+        settings.VALUES["factor"] = 5
+        def evaluate(): return settings.factor
+        """,
+    ),
+    "cache_filled_by_import": (
+        """
+        FACTOR = int(os.environ.get("FACTOR", 1))
+        @functools.cache
+        def get_weight(quality): return quality * FACTOR
+        MAX_WEIGHT = get_weight(40)
+        """,
+        "def evaluate(): return settings.get_weight(40)",
+    ),
+    "enum_members": (
+        """
+        class Limit(enum.Enum):
+            DEPTH = int(os.environ.get("FACTOR", 1))
+            def __init__(self, value): self.weight = 1
+        """,
+        """
+        settings.Limit.DEPTH.weight = 7
+        def evaluate(): return settings.Limit(5), settings.Limit.DEPTH.weight
+        """,
+    ),
+    "named_tuple_default": (
+        """
+        class Options(typing.NamedTuple):
+            depth: int = int(os.environ.get("FACTOR", 1))
+        """,
+        "def evaluate(): return settings.Options()",
+    ),
+    "bases": (
+        """
+        Read = collections.namedtuple("ReadRecord", "name")
+        class Mate(Read): pass
+        class Fast: depth = 5
+        class Slow: depth = 1
+        class Model(Fast if "FACTOR" in os.environ else Slow): pass
+        """,
+        """
+        from settings import Mate, Model, Read
+        def evaluate(): return isinstance(Mate("a"), Read), Model.depth
+        """,
+    ),
+    "absent_names": (
+        """
+        class Base: depth = 5
+        class Model(Base):
+            if "FACTOR" not in os.environ: depth = 1
+        OVERRIDE = 3
+        """,
+        """
+        del settings.OVERRIDE
+        def evaluate(): return settings.Model.depth, getattr(settings, "OVERRIDE", 0)
+        """,
+    ),
+    "virtual_subclass": (
+        "class Number(abc.ABC): pass",
+        """
+        settings.Number.register(int)
+        def evaluate(): return isinstance(1, settings.Number)
+        """,
+    ),
+    "failed_item_assignment": (
+        """
+        CONFIG = {"model": {}}
+        CONFIG["model"]["factor"] = os.environ["FACTOR"]
+        """,
+        "def evaluate(): return settings.CONFIG",
+    ),
+    "failed_class_attribute": (
+        """
+        class Config:
+            FACTOR = int(os.environ["FACTOR"])
+            LIMIT = FACTOR * 2
+        @dataclasses.dataclass
+        class Options:
+            factor: str = os.environ["FACTOR"]
+            depth: int = 1
+        """,
+        "def evaluate(): return settings.Config.LIMIT, settings.Options()",
+    ),
+}
+
+
+@pytest.mark.parametrize("case_name", CHANGED_MODULES)
+def test_module_differs_from_the_import_of_a_worker(
+    program: Program, case_name: str
+) -> None:
+    module, script = map(textwrap.dedent, CHANGED_MODULES[case_name])
+    program.write_file(
+        "settings.py",
+        f"import abc, collections, dataclasses, enum, functools, os, typing\n{module}",
+    )
+    program.run_script(
+        f"import settings\n{script}\ncompare_results(evaluate)", FACTOR="5"
+    )
+
+
+def test_difference_that_cannot_be_assigned_fails_the_job(program: Program) -> None:
+    program.write_file(
+        "limits.py",
+        """
+        import enum, os
+        class Limit(enum.IntEnum):
+            DEPTH = int(os.environ.get("FACTOR", 1))
+        """,
+    )
+    program.write_file(
+        "model.py", "from limits import Limit\ndef get_depth(): return Limit.DEPTH + 0"
+    )
+    program.write_file("setup.py", "import os\nos.environ['A'] = os.environ['FACTOR']")
+    program.run_script(
+        """
+        import model
+        expect_failure(model.get_depth, "value of limits.Limit.<members>")
+        import setup
+        expect_failure(lambda: setup.__name__, "KeyError: 'FACTOR'")
+        """,
+        FACTOR="5",
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="a worker recovers no call or default argument")
+@pytest.mark.parametrize(
+    "source",
+    [
+        "CONFIG = {}\nCONFIG.update(k=os.environ['FACTOR'])\ndef evaluate(): return CONFIG",
+        "def evaluate(factor=os.environ['FACTOR']): return factor",
+    ],
+    ids=["call", "default_argument"],
+)
+def test_any_statement_can_need_what_only_the_client_has(
+    program: Program, source: str
+) -> None:
+    program.write_file("settings.py", f"import os\n{source}")
+    program.run_script(
+        "import settings\ncompare_results(settings.evaluate)", FACTOR="5"
+    )

@@ -84,6 +84,19 @@ def test_pandas_keeps_its_missing_values(session: spotline.Session) -> None:
     }
 
 
+def test_pandas_arrays_keep_their_missing_dates(session: spotline.Session) -> None:
+    day = datetime.date(2026, 1, 1)
+    columns = {
+        "categorical": pandas.Categorical([day, None]),
+        "index": pandas.Index([day, math.nan], dtype=object),
+        "arrow": pandas.array([day, None], dtype="date32[pyarrow]"),
+    }
+
+    assert convert_result(session, columns, dict.fromkeys(columns, "date32")) == {
+        name: [day, None] for name in columns
+    }
+
+
 @pytest.mark.parametrize(
     ("arrow_type", "column", "message"),
     [

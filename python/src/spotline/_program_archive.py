@@ -24,6 +24,7 @@ from spotline._code_references import (
 from spotline._own_modules import OwnModules, SourceModule
 from spotline._program.loading import MANIFEST_NAME, Manifest, VariableGroup
 from spotline._program.pickling import ValuePickler
+from spotline._program.structure import CLASS_STEPS, NAMES_STEP
 from spotline._program.variables import Variable, list_variables
 
 # As Base64, it must fit in a request of 32 MiB.
@@ -60,7 +61,8 @@ class _ProgramCollector:
         self._examined_module_names: set[str] = set()
         self._top_level_imports: dict[str, set[str]] = {}
         self._file_names: dict[str, str] = {}
-        self._read_names: set[str] = set()
+        # The interpreter calls these functions of a module.
+        self._read_names = {"__getattr__", "__dir__"}
         self._texts: set[str] = set()
         # The code of top-level functions that no used code has named so far.
         self._unused_functions: list[tuple[str, types.CodeType]] = []
@@ -215,6 +217,10 @@ class _ProgramCollector:
 
     def _add_variables(self, module_name: str) -> None:
         is_script = self._modules.is_script(module_name)
+        names = Variable(module_name, (NAMES_STEP,))
+        if not is_script and names not in self._examined_variables:
+            self._examined_variables.add(names)
+            self._add_variable(names)
         for name, value in list(vars(sys.modules[module_name]).items()):
             root = Variable(module_name, (name,))
             if root in self._examined_variables or _is_import_attribute(name):
@@ -238,8 +244,10 @@ class _ProgramCollector:
         try:
             self._add_value(variable, value)
         except Exception as error:  # noqa: BLE001
-            # A descriptor is a part of its class's definition.
-            if len(variable.steps) == 1 or not hasattr(type(value), "__get__"):
+            # A descriptor or a base is a part of its class's definition.
+            if len(variable.steps) == 1 or not (
+                hasattr(type(value), "__get__") or variable.steps[-1] in CLASS_STEPS
+            ):
                 self._errors[variable] = f"it cannot be serialized ({error})"
 
     def _group_variables(self) -> list[list[Variable | None]]:

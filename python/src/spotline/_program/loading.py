@@ -6,7 +6,10 @@ if its own differs, so a module that the program has not changed is exactly what
 
 import ast
 import contextlib
+import copy
 import decimal
+import functools
+import gc
 import hashlib
 import importlib
 import importlib.machinery
@@ -68,18 +71,42 @@ def _list_bound_names(node: ast.AST) -> Iterator[str]:
                 yield from _list_bound_names(child)
 
 
-def _add_recovery(statement: ast.stmt) -> ast.stmt:
+def _list_modified_names(statement: ast.stmt) -> Iterator[str]:
+    """Yields `name` of each target such as `name[key]` or `name.attribute`."""
+    for node in ast.iter_child_nodes(statement):
+        if isinstance(getattr(node, "ctx", None), ast.Store):
+            while isinstance(node, ast.Subscript | ast.Attribute):
+                node = node.value
+            if isinstance(node, ast.Name):
+                yield node.id
+
+
+def _add_recovery(statement: ast.stmt, class_names: tuple[str, ...] = ()) -> ast.stmt:
+    """`class_names` are those of the classes around `statement`."""
     match statement:
         case ast.ImportFrom(module="__future__") | ast.Expr(value=ast.Constant()):
             return statement
-    names = list(_list_bound_names(statement))
+        case ast.ClassDef():
+            statement.body = [
+                _add_recovery(child, (*class_names, statement.name))
+                for child in statement.body
+            ]
+    call = (
+        f"{_RECOVERY_NAME}({class_names}, {list(_list_bound_names(statement))},"
+        f" {list(_list_modified_names(statement))})"
+    )
     (guard,) = ast.parse(
-        f"try: pass\nexcept BaseException:\n if not {_RECOVERY_NAME}(__name__, {names}): raise"
+        f"try: pass\nexcept BaseException:\n if not {call}: raise"
     ).body
     assert isinstance(guard, ast.Try)
     for node in ast.walk(guard):
         ast.copy_location(node, statement)
     guard.body = [statement]
+    if class_names and isinstance(statement, ast.AnnAssign):
+        # A failed assignment stores no annotation, which a dataclass needs.
+        annotation = copy.copy(statement)
+        annotation.value = None
+        guard.handlers[0].body.append(annotation)
     return guard
 
 
@@ -128,24 +155,41 @@ class _Program:
         spec.loader = _SentModuleLoader(name, spec.origin, self)
         return spec
 
-    def recover_statement(self, module_name: str, names: list[str]) -> bool:
-        """Binds the `names` of a top-level statement that has failed here, but not in the client.
+    def recover_statement(
+        self, class_names: tuple[str, ...], names: list[str], modified_names: list[str]
+    ) -> bool:
+        """Binds the `names` of the caller's statement, which has failed here but not in the client.
 
         It can need a library, a file or an environment variable that only the client has. Returns
         False for a statement that has no result but its side effect.
         """
         error = sys.exception()
+        frame = sys._getframe(1)
         if not names and not isinstance(error, UnavailableValueError):
-            return False
+            # `load_function` later assigns the client's value of the whole variable.
+            return bool(modified_names) and all(
+                self._is_compared(frame.f_globals, name) for name in modified_names
+            )
         for name in names:
-            variable = Variable(module_name, (name,))
+            variable = Variable(frame.f_globals["__name__"], (*class_names, name))
             try:
                 group = self._groups_by_variable[variable]
                 value = _load_values(group)[_list_variables(group).index(variable)]
             except (Exception, UnavailableValueError):  # noqa: BLE001
+                if class_names:
+                    return False
                 value = UnavailableValue(variable, f"its statement raised {error!r}")
-            variable.set_value(value)
+            frame.f_locals[name] = value
         return True
+
+    def _is_compared(self, namespace: dict[str, Any], name: str) -> bool:
+        """Returns False for a library's module or definition, whose state is not sent."""
+        value = namespace.get(name)
+        if isinstance(value, types.ModuleType):
+            return self._is_own(value.__name__)
+        if isinstance(value, type | types.FunctionType):
+            return self._is_own(value.__module__)
+        return Variable(namespace["__name__"], (name,)) in self._groups_by_variable
 
     def _is_own(self, module_name: str) -> bool:
         return module_name in self.manifest["imported_names"] or self._is_script(
@@ -173,18 +217,30 @@ class _Program:
             importlib.import_module(name)
         decimal.setcontext(self.manifest["decimal_context"])
         *groups, function_group = self.manifest["groups"]
-        for group in [group for group in groups if not self._is_unchanged(group)]:
-            try:
-                values = _load_values(group)
-            except (Exception, UnavailableValueError) as error:  # noqa: BLE001
-                values = [
-                    UnavailableValue(variable, str(error))
-                    for variable in _list_variables(group)
-                ]
-            _assign_values(group, values)
+        has_changes = bool(function_group["variables"])
+        has_new_failure = True
+        # Other variables can refer to a definition that has become unavailable.
+        while has_new_failure:
+            changed_groups = [
+                group for group in groups if not self._is_unchanged(group)
+            ]
+            has_changes |= bool(changed_groups)
+            has_new_failure = False
+            for group in changed_groups:
+                has_new_failure |= _assign_values(group, _load_available_values(group))
         *values, function = _load_values(function_group)
         _assign_values(function_group, values)
+        if has_changes:
+            self._clear_caches()
         return function
+
+    def _clear_caches(self) -> None:
+        """The imports can have cached results of the values that have been replaced since."""
+        for value in gc.get_objects():
+            if type(value) is functools._lru_cache_wrapper and self._is_own(
+                getattr(value, "__module__", "")
+            ):
+                value.cache_clear()
 
 
 def _load_pickle(content: bytes) -> Any:
@@ -200,7 +256,19 @@ def _load_values(group: VariableGroup) -> list[Any]:
     return list(values)
 
 
-def _assign_values(group: VariableGroup, values: list[Any]) -> None:
+def _load_available_values(group: VariableGroup) -> list[Any]:
+    try:
+        return _load_values(group)
+    except (Exception, UnavailableValueError) as error:  # noqa: BLE001
+        return [
+            UnavailableValue(variable, str(error))
+            for variable in _list_variables(group)
+        ]
+
+
+def _assign_values(group: VariableGroup, values: list[Any]) -> bool:
+    """Returns whether a function or class has become unavailable."""
+    has_new_failure = False
     for variable, value in zip(_list_variables(group), values, strict=True):
         try:
             variable.set_value(value)
@@ -218,6 +286,8 @@ def _assign_values(group: VariableGroup, values: list[Any]) -> None:
                         variable, f"it differs from the import's ({error})"
                     )
                 )
+                has_new_failure = True
+    return has_new_failure
 
 
 def load_function() -> Any:

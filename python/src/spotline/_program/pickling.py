@@ -20,7 +20,8 @@ from typing import Any, TypeVar
 
 import cloudpickle
 
-from .variables import find_definition, is_single_dispatch, register_implementations
+from .structure import get_member_data, register_implementations, update_member
+from .variables import Variable, find_definition, is_single_dispatch
 
 _FULL_REDUCTION_LENGTH = 6
 _SCALAR_TYPES = frozenset({types.NoneType, bool, int, float})
@@ -74,27 +75,10 @@ def _fill_definition(value: Any, arguments: tuple[Any, ...]) -> None:
     set_state, state, member_attributes, module, name = arguments
     set_state(value, state)
     for member_name, attributes in member_attributes.items():
-        member = value[member_name]
-        if (
-            member._member_type_ in _ATOMIC_TYPES
-            and member._value_ != attributes["_value_"]
-        ):
-            value._value2member_map_.pop(member._value_, None)
-            value._value2member_map_[attributes["_value_"]] = member
-        vars(member).update(attributes)
+        update_member(value[member_name], attributes)
     if module:
         # multiprocessing passes a function or a class by its name.
         setattr(module, name, value)
-
-
-def _get_member_data(member: Any) -> Any:
-    """A custom `__new__` can give a member of a mixed-in type another value than its data."""
-    data_type = member._member_type_
-    return (
-        data_type.__getnewargs__(member)[0]
-        if data_type in _ATOMIC_TYPES
-        else member.value
-    )
 
 
 def _fill_wrapper(wrapper: Any, state: tuple[dict[str, Any], dict[type, Any]]) -> None:
@@ -263,9 +247,12 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.references.append(value)
         if not callable(value):
             return NotImplemented
-        if self._is_importable(value):
+        if definition := self._find_importable_definition(value):
             self.references.append(value)
-            return _get_attribute, (value.__module__, value.__qualname__)
+            return _get_attribute, (
+                definition.module_name,
+                ".".join(map(str, definition.steps)),
+            )
         reduction = self._reduce_callable(value)
         is_copied = (
             reduction is not NotImplemented and len(reduction) == _FULL_REDUCTION_LENGTH
@@ -281,18 +268,19 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         create, arguments = self.dispatch_table[TypeVar](value)
         return create, arguments if create is getattr else (*arguments[:-1], None)
 
-    def _is_importable(self, value: Any) -> bool:
-        """Returns whether the import of a sent module defines `value`."""
+    def _find_importable_definition(self, value: Any) -> Variable | None:
+        """Returns the variable in which the import of a sent module defines `value`."""
         definition = find_definition(value)
         if not definition or not self._is_own(definition.module_name):
-            return False
+            return None
         # A script's decorator can have replaced the definition.
         code_module_name = getattr(value, "__globals__", {}).get(
             "__name__", definition.module_name
         )
-        return not (
-            self._is_script(definition.module_name) or self._is_script(code_module_name)
+        is_script = self._is_script(definition.module_name) or self._is_script(
+            code_module_name
         )
+        return None if is_script else definition
 
     def _reduce_callable(self, value: Any) -> Any:
         reduction: Any
@@ -385,7 +373,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             # cloudpickle omits aliases.
             members: dict[str, enum.Enum] = dict(value.__members__)
             arguments[3] = {
-                name: _get_member_data(member) for name, member in members.items()
+                name: get_member_data(member) for name, member in members.items()
             }
             for name in members:
                 attributes.pop(name, None)

@@ -7,12 +7,12 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
-_REGISTRY_STEP = "<registry>"
+from .structure import ACCESSORS, REGISTRY_STEP, is_internal_name, list_class_steps
 
 
 @dataclasses.dataclass(frozen=True)
 class Variable:
-    """A path from a module. A step is an attribute's name or the index of a closure's cell."""
+    """A path from a module. A step is an attribute's name, a cell's index or a key of `ACCESSORS`."""
 
     module_name: str
     steps: tuple[str | int, ...]
@@ -28,8 +28,8 @@ class Variable:
         for step in self.steps:
             if isinstance(step, int):
                 value = value.__closure__[step].cell_contents
-            elif step == _REGISTRY_STEP:
-                value = dict(value.registry)
+            elif step in ACCESSORS:
+                value = ACCESSORS[step].get_value(value)
             elif isinstance(value, type | types.ModuleType):
                 value = vars(value)[step]
             else:
@@ -41,8 +41,8 @@ class Variable:
         step = self.steps[-1]
         if isinstance(step, int):
             owner.__closure__[step].cell_contents = value
-        elif step == _REGISTRY_STEP:
-            register_implementations(owner, value)
+        elif step in ACCESSORS:
+            ACCESSORS[step].set_value(owner, value)
         else:
             setattr(owner, step, value)
 
@@ -55,13 +55,20 @@ def is_single_dispatch(value: object) -> bool:
     )
 
 
-def register_implementations(function: Any, registry: dict[type, Any]) -> None:
-    for argument_type, implementation in registry.items():
-        function.register(argument_type, implementation)
-
-
 def find_definition(value: Any) -> Variable | None:
-    """Returns the variable that a `def` or `class` statement has bound to `value`."""
+    """Returns the variable that a `def` or `class` statement has bound to `value`.
+
+    A base from a factory counts too, since a copy would not be the base of the imported classes.
+    """
+    variable = _find_named_definition(value)
+    if variable or not (isinstance(value, type) and type.__subclasses__(value)):
+        return variable
+    namespace = getattr(sys.modules.get(value.__module__), "__dict__", {})
+    names = [name for name, item in list(namespace.items()) if item is value]
+    return Variable(value.__module__, (names[0],)) if names else None
+
+
+def _find_named_definition(value: Any) -> Variable | None:
     try:
         variable = Variable(value.__module__, tuple(value.__qualname__.split(".")))
         return variable if callable(value) and variable.get_value() is value else None
@@ -79,22 +86,21 @@ def list_variables(
     if find_definition(value) != variable:
         return
     if isinstance(value, type):
+        yield from map(variable.create_child, list_class_steps(value))
         for name, attribute in list(vars(value).items()):
-            # The interpreter, abc and enum own these, unless they are methods.
-            is_internal = name == "_abc_impl" or name[0] == name[-1] == "_"
-            if type(attribute) is types.FunctionType or not (
-                is_internal
+            if type(attribute) in (types.FunctionType, staticmethod) or not (
+                is_internal_name(name)
                 or (isinstance(value, enum.EnumType) and name in value.__members__)
             ):
                 yield from list_variables(variable.create_child(name), is_own)
         return
-    # The state of a library's decorator, such as a cache, is left to the import.
+    # The state of a library's decorator, such as a cache, is not sent.
     while not (
         type(value) is types.FunctionType
         and is_own(value.__globals__.get("__name__", ""))
     ):
         if is_single_dispatch(value):
-            yield variable.create_child(_REGISTRY_STEP)
+            yield variable.create_child(REGISTRY_STEP)
         if is_own(type(value).__module__):
             # A decorator that is a class of the program keeps its state in the instance.
             yield from map(variable.create_child, getattr(value, "__dict__", ()))

@@ -155,8 +155,10 @@ def prepare_values(values: Any, value_type: Any) -> Any:
         return values
     prepared = [prepare_value(value, value_type) for value in values]
     pandas = sys.modules.get("pandas")
-    # A Series keeps its NaN as a null.
-    if pandas and isinstance(values, pandas.Series):
+    # In the columns of pandas, NaN is null.
+    if pandas and isinstance(
+        values, (pandas.Series, pandas.Index, pandas.api.extensions.ExtensionArray)
+    ):
         return pandas.Series(prepared, dtype=object)
     return prepared
 
