@@ -89,7 +89,7 @@ def test_pandas_arrays_keep_their_missing_dates(session: spotline.Session) -> No
     columns = {
         "categorical": pandas.Categorical([day, None]),
         "index": pandas.Index([day, math.nan], dtype=object),
-        "arrow": pandas.array([day, None], dtype="date32[pyarrow]"),
+        "arrow": pandas.arrays.ArrowExtensionArray(pyarrow.array([day, None])),
     }
 
     assert convert_result(session, columns, dict.fromkeys(columns, "date32")) == {
