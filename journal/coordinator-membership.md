@@ -124,6 +124,7 @@ A fence never loses an acknowledgement, so the conditions only prevent harm to a
 | Who may fence after a fence? | A disk remembers its last group epoch. If the next epoch's initial member id at its address went to another disk, it is *superseded*: it joins if a leader admits it, but never fences, and does not count for a peer's self-repair. | The lease alone: the fenced group discards its storage and is then empty too, so each pause would swap the groups. A flag in memory would end with the process. |
 
 A claim starts with a random id of its disk. Without that, a coordinator that died between its claim and its identity file would take itself for superseded.
+Release 0.6.0 removed both again: see [bugs/outdated-disks-never-recover.md](bugs/outdated-disks-never-recover.md).
 Self-repair now also needs an expired lease. Its 20 s pass at the same time as the existing timer's.
 
 The price is one PUT every 5 s, about $0.09 per day on S3, and 20 s for a single coordinator that lost its disk, which recovered at once before.

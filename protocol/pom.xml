@@ -10,6 +10,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.spotline</groupId>
+      <artifactId>spotline-storage</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.dynatrace.hash4j</groupId>
       <artifactId>hash4j</artifactId>
     </dependency>

@@ -152,6 +152,7 @@ public final class Coordinator implements AutoCloseable {
                         new LeaderLease(store, layout, config.electionTimeout(), System::nanoTime),
                         clock,
                         peerClient,
+                        environment.mounts(),
                         leadership::signalChange);
         PeerReleases releases = new PeerReleases();
         WorkerEndpoint workerEndpoint =

@@ -6,6 +6,7 @@ import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.cluster.ClusterScheduler;
 import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.output.MountTable;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -18,7 +19,8 @@ record CoordinatorEnvironment(
         int snapshotInterval,
         List<Duration> cleanupDelays,
         Duration collectionInterval,
-        InstantSource systemClock) {
+        InstantSource systemClock,
+        MountTable mounts) {
     static CoordinatorEnvironment createDefault(ObjectStore store) {
         return new CoordinatorEnvironment(
                 store,
@@ -26,6 +28,7 @@ record CoordinatorEnvironment(
                 RaftSettings.DEFAULT_SNAPSHOT_INTERVAL,
                 LeaderContext.DEFAULT_CLEANUP_DELAYS,
                 LeaderContext.DEFAULT_COLLECTION_INTERVAL,
-                InstantSource.system());
+                InstantSource.system(),
+                MountTable.SYSTEM);
     }
 }

@@ -11,6 +11,7 @@ import io.spotline.coordinator.replication.GroupRegistry;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.storage.ObjectStores;
 import io.spotline.storage.object.LocalFiles;
+import io.spotline.storage.output.MountTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coordinators with empty disks, and the conditions under which they recover their group. */
 class AutomaticRecoveryTest {
@@ -127,20 +129,27 @@ class AutomaticRecoveryTest {
         waitUntil("the lease has changed", () -> !Files.readString(lease).equals(content));
     }
 
-    /** Two sets of disks take turns at the same addresses, as if each group were paused. */
+    /** The coordinators have started once without their volumes. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void neverFencesTheGroupThatHasFencedIt(int count) throws Exception {
-        submitJob(count);
-        swapDisks("first", "second");
-        startMembers(count);
-        group.waitUntilAllMembersVote();
-        String laterJobId = group.submitJob("later");
-        int groupEpoch = readGroupEpoch();
+    void recoversFromDisksThatPredateARecovery(int count) throws Exception {
+        String laterJobId = recoverOnOtherDisks(count);
 
-        swapDisks("second", "first");
         startMembers(count);
-        waitUntil("the member is superseded", () -> group.getHealth(0).getIsSuperseded());
+
+        assertThat(group.listJobIds()).containsExactly(jobId, laterJobId);
+    }
+
+    /** The group that has fenced these disks runs in another network, with the same addresses. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void neverFencesTheLiveGroupThatHasFencedIt(int count) throws Exception {
+        String laterJobId = recoverOnOtherDisks(count);
+        int groupEpoch = readGroupEpoch();
+        Path lease = directory.resolve("store/groups/" + groupEpoch + "/lease");
+        group.store.callListener = _ -> writeRandomText(lease);
+
+        startMembers(count);
         assertNoFence(groupEpoch);
         stopMembers();
         startMembers(count);
@@ -149,6 +158,77 @@ class AutomaticRecoveryTest {
         swapDisks("first", "second");
         group.startAllMembers();
         assertThat(group.listJobIds()).containsExactly(jobId, laterJobId);
+    }
+
+    @Test
+    void neverFencesTheGroupOfOtherCredentialsThatHasFencedIt() throws Exception {
+        recoverOnOtherDisks(1);
+        int groupEpoch = readGroupEpoch();
+        writeRandomText(directory.resolve("store/groups/" + groupEpoch + "/owner"));
+
+        startMembers(1);
+
+        assertNoFence(groupEpoch);
+    }
+
+    @Test
+    void createsNoGroupAloneBeforeTheStoreIsMounted() throws Exception {
+        submitJob(3);
+        wipeMembers();
+        Files.move(directory.resolve("store"), directory.resolve("volume"));
+
+        startMembers(1);
+        assertNoFence(-1);
+
+        Files.move(directory.resolve("volume"), directory.resolve("store"));
+        for (int index = 1; index < 3; index++) {
+            group.startMember(index, CoordinatorConfig.DEFAULT_WORKER_TIMEOUT, ELECTION_TIMEOUT);
+        }
+        assertThat(group.listJobIds()).containsExactly(jobId);
+    }
+
+    @Test
+    void createsNoGroupUnderABareMountPoint() throws Exception {
+        submitJob(1);
+        wipeMembers();
+        Files.move(directory.resolve("store"), directory.resolve("volume"));
+        String mountLine = "server:/export " + directory.resolve("store") + " nfs";
+        group.mounts =
+                new MountTable(
+                        Files.writeString(directory.resolve("fstab"), mountLine),
+                        directory.resolve("mounts"));
+
+        startMembers(1);
+        assertNoFence(-1);
+
+        Files.move(directory.resolve("volume"), directory.resolve("store"));
+        Files.writeString(group.mounts.activeMountsFile(), mountLine);
+        assertThat(group.listJobIds()).containsExactly(jobId);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An unlisted mount point equals a new store.",
+            withExceptions = AssertionError.class)
+    void createsNoGroupUnderAnUnlistedMountPoint() throws Exception {
+        submitJob(1);
+        wipeMembers();
+        Files.move(directory.resolve("store"), directory.resolve("volume"));
+
+        startMembers(1);
+
+        assertNoFence(-1);
+    }
+
+    /** Returns a job of the second disks, after it has mounted the first ones again. */
+    private String recoverOnOtherDisks(int count) throws Exception {
+        submitJob(count);
+        swapDisks("first", "second");
+        startMembers(count);
+        group.waitUntilAllMembersVote();
+        String laterJobId = group.submitJob("later");
+        swapDisks("second", "first");
+        return laterJobId;
     }
 
     private void submitJob(int count) throws Exception {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -57,6 +58,21 @@ class MemberRepairTest {
 
         waitUntil("the member is unhealthy", () -> getRole(follower).equals("unhealthy"));
         assertRejoinsWithoutRecovery();
+        assertThat(group.getHealth(follower).getCoordinatorId()).isNotEqualTo(oldId);
+    }
+
+    /** A leader that still has a sender for the id would refuse every later change. */
+    @Test
+    void neverAddsARemovedIdAgain() throws Exception {
+        String oldId = group.getHealth(follower).getCoordinatorId();
+        group.stopMember(follower);
+        group.createRaftAdmin(group.findLeaderIndex()).removeMember(oldId);
+
+        // In an election, the voters would tell the member to shut down.
+        group.startMember(
+                follower, CoordinatorConfig.DEFAULT_WORKER_TIMEOUT, Duration.ofMinutes(10));
+
+        group.waitUntilAllMembersVote();
         assertThat(group.getHealth(follower).getCoordinatorId()).isNotEqualTo(oldId);
     }
 

@@ -26,6 +26,7 @@ import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.cluster.ClusterScheduler;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.output.MountTable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
@@ -69,6 +70,7 @@ public final class TestGroup implements AutoCloseable {
     final Map<Integer, Duration> clockOffsetsByIndex = new ConcurrentHashMap<>();
     String storeName = "store";
     Optional<WebhookConfig> webhook = Optional.empty();
+    MountTable mounts = MountTable.SYSTEM;
     int snapshotInterval = SNAPSHOT_INTERVAL;
 
     private final Coordinator[] members;
@@ -144,7 +146,8 @@ public final class TestGroup implements AutoCloseable {
                                         Instant.now()
                                                 .plus(
                                                         clockOffsetsByIndex.getOrDefault(
-                                                                index, Duration.ZERO))));
+                                                                index, Duration.ZERO)),
+                                mounts));
     }
 
     void startAllMembers() throws Exception {

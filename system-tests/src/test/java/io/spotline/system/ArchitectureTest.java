@@ -31,7 +31,8 @@ class ArchitectureTest {
                     List.of("execution", "sql"),
                     List.of("format"),
                     List.of("plan"),
-                    List.of("protocol", "storage"),
+                    List.of("protocol"),
+                    List.of("storage"),
                     List.of("examples"),
                     List.of("genomics"),
                     List.of("api"));

@@ -1,5 +1,7 @@
 package io.spotline.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
@@ -18,7 +20,6 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -209,10 +210,7 @@ record ClusterDescriptor(
     }
 
     void writeDescriptor(Path directory) throws IOException {
-        Path temporaryFile = Files.createTempFile(directory, FILE_NAME, null);
-        Files.writeString(temporaryFile, GSON.toJson(this));
-        LocalFiles.syncPath(temporaryFile);
-        Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+        LocalFiles.replaceFile(directory.resolve(FILE_NAME), GSON.toJson(this).getBytes(UTF_8));
     }
 
     String formatCoordinatorAddresses() {

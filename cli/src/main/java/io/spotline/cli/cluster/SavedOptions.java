@@ -1,12 +1,13 @@
 package io.spotline.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.gson.Gson;
 import com.google.gson.JsonParseException;
 import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -41,9 +42,6 @@ public final class SavedOptions {
     }
 
     public static void writeOptions(Path directory, List<String> options) throws IOException {
-        Path temporaryFile = Files.createTempFile(directory, FILE_NAME, null);
-        Files.writeString(temporaryFile, GSON.toJson(options));
-        LocalFiles.syncPath(temporaryFile);
-        Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+        LocalFiles.replaceFile(directory.resolve(FILE_NAME), GSON.toJson(options).getBytes(UTF_8));
     }
 }

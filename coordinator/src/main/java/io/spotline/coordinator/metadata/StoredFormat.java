@@ -6,7 +6,10 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.StoredEnvelope;
+import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /** Adds a format version and a checksum to everything that a coordinator stores. */
@@ -18,6 +21,15 @@ public final class StoredFormat {
 
     public static byte[] encodeMessage(MessageLite message) {
         return encodePayload(message.toByteString());
+    }
+
+    /** Durably replaces {@code file}. */
+    public static void writeMessage(Path file, MessageLite message) throws IOException {
+        LocalFiles.replaceFile(file, encodeMessage(message));
+    }
+
+    public static <T> T readMessage(Path file, Parser<T> parser) throws IOException {
+        return decodeMessage(Files.readAllBytes(file), parser, file);
     }
 
     /** {@code payload} is an encoded message. */
@@ -46,7 +58,7 @@ public final class StoredFormat {
         try {
             StoredEnvelope envelope = StoredEnvelope.parseFrom(bytes);
             if (envelope.getFormatVersion() > FORMAT_VERSION) {
-                throw new UnusableStateException(
+                throw new NewerFormatException(
                         "%s has format version %d, but this release reads only up to %d; upgrade it"
                                 .formatted(origin, envelope.getFormatVersion(), FORMAT_VERSION));
             }

@@ -3,7 +3,7 @@ package io.spotline.coordinator.metadata;
 import java.io.IOException;
 
 /** Stored state is corrupt, too new, or contradicts the settings. A retry cannot succeed. */
-public final class UnusableStateException extends IOException {
+public sealed class UnusableStateException extends IOException permits NewerFormatException {
     private static final long serialVersionUID = 1;
 
     public UnusableStateException(String message) {

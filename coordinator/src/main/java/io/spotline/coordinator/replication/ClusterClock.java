@@ -79,9 +79,7 @@ public final class ClusterClock {
     private static long readMicros(Path file) throws IOException {
         try {
             return Files.exists(file)
-                    ? StoredFormat.decodeMessage(
-                                    Files.readAllBytes(file), Int64Value.parser(), file)
-                            .getValue()
+                    ? StoredFormat.readMessage(file, Int64Value.parser()).getValue()
                     : 0;
         } catch (UnusableStateException e) {
             LOG.warn("ignoring the stored clock difference: {}", e.getMessage());
@@ -149,12 +147,12 @@ public final class ClusterClock {
     void saveOffset() throws IOException {
         long offsetMicros = estimateLeaderMicros() - getSystemMicros();
         if (Math.abs(offsetMicros - savedOffsetMicros) > OFFSET_TOLERANCE_MICROS) {
-            DurableFiles.writeMessage(offsetFile, Int64Value.of(offsetMicros));
+            StoredFormat.writeMessage(offsetFile, Int64Value.of(offsetMicros));
             savedOffsetMicros = offsetMicros;
         }
         long newOriginMicros = entryOriginMicros;
         if (Math.abs(newOriginMicros - savedEntryOriginMicros) > OFFSET_TOLERANCE_MICROS / 2) {
-            DurableFiles.writeMessage(originFile, Int64Value.of(newOriginMicros));
+            StoredFormat.writeMessage(originFile, Int64Value.of(newOriginMicros));
             savedEntryOriginMicros = newOriginMicros;
         }
     }

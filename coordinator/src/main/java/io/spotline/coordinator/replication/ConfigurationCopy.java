@@ -3,6 +3,7 @@ package io.spotline.coordinator.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import io.spotline.coordinator.metadata.StoredFormat;
+import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +43,7 @@ final class ConfigurationCopy {
     /** Must succeed before a snapshot is written, because the log entry is then purged. */
     synchronized void writePendingEntry() throws IOException {
         if (pendingEntry != null) {
-            DurableFiles.writeMessage(
+            StoredFormat.writeMessage(
                     copyFile, BytesValue.of(ByteString.copyFrom(pendingEntry.toByteArray())));
             pendingEntry = null;
         }
@@ -57,13 +58,10 @@ final class ConfigurationCopy {
             return;
         }
         byte[] entry =
-                StoredFormat.decodeMessage(
-                                Files.readAllBytes(copyFile), BytesValue.parser(), copyFile)
-                        .getValue()
-                        .toByteArray();
+                StoredFormat.readMessage(copyFile, BytesValue.parser()).getValue().toByteArray();
         if (!Files.exists(ratisFile) || !Arrays.equals(Files.readAllBytes(ratisFile), entry)) {
             LOG.warn("restoring {} from {}", ratisFile, copyFile);
-            DurableFiles.writeBytes(ratisFile, entry);
+            LocalFiles.replaceFile(ratisFile, entry);
         }
     }
 }

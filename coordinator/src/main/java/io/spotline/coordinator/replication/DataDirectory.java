@@ -1,20 +1,20 @@
 package io.spotline.coordinator.replication;
 
+import io.spotline.coordinator.metadata.NewerFormatException;
 import io.spotline.coordinator.metadata.StoredFormat;
+import io.spotline.coordinator.metadata.UnusableStateException;
 import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.MemberIdentity;
+import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HexFormat;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
@@ -26,23 +26,18 @@ public final class DataDirectory implements AutoCloseable {
     static final long MIN_FREE_BYTES = 2 * RaftSettings.SEGMENT_BYTES;
 
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+    private static final String LOCK_NAME = "lock";
     private static final String RAFT_NAME = "raft-storage";
     private static final String TEMPORARY_NAME = "temporary-jars";
 
     private final Path directory;
     private final Path identityFile;
-    private final Path formerIdentityFile;
-    private final FileChannel lockChannel;
+    private volatile FileChannel lockChannel;
 
     public DataDirectory(Path directory) throws IOException {
-        // An existing directory can belong to another user, as the root of a volume does.
-        if (!Files.isDirectory(directory)) {
-            createPrivateDirectory(directory);
-        }
         this.directory = directory.toAbsolutePath();
         identityFile = this.directory.resolve("identity");
-        formerIdentityFile = this.directory.resolve("former-identity");
-        if (Stream.of("identity", "lock").map(directory::resolve).noneMatch(Files::exists)
+        if (Stream.of("identity", LOCK_NAME).map(directory::resolve).noneMatch(Files::exists)
                 && Stream.of(RAFT_NAME, TEMPORARY_NAME)
                         .map(directory::resolve)
                         .anyMatch(Files::exists)) {
@@ -50,23 +45,46 @@ public final class DataDirectory implements AutoCloseable {
                     "dataDirectory=%s holds a %s or %s that no coordinator created; use an empty directory"
                             .formatted(directory, RAFT_NAME, TEMPORARY_NAME));
         }
-        lockChannel =
-                FileChannel.open(
-                        directory.resolve("lock"),
-                        StandardOpenOption.CREATE,
-                        StandardOpenOption.WRITE);
-        if (!tryLock()) {
-            lockChannel.close();
-            throw new IOException("dataDirectory=" + directory + " is used by another coordinator");
-        }
+        lockChannel = lockDirectory(this.directory);
     }
 
-    private boolean tryLock() throws IOException {
+    private static FileChannel lockDirectory(Path directory) throws IOException {
+        // An existing directory can belong to another user, as the root of a volume does.
+        if (!Files.isDirectory(directory)) {
+            createPrivateDirectory(directory);
+        }
+        FileChannel channel =
+                FileChannel.open(
+                        directory.resolve(LOCK_NAME),
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.WRITE);
+        if (!tryLock(channel)) {
+            channel.close();
+            throw new UnusableStateException(
+                    "dataDirectory=" + directory + " is used by another coordinator");
+        }
+        return channel;
+    }
+
+    private static boolean tryLock(FileChannel channel) throws IOException {
         try {
-            return lockChannel.tryLock() != null;
+            return channel.tryLock() != null;
         } catch (OverlappingFileLockException e) {
             return false;
         }
+    }
+
+    /** Returns whether the directory has been deleted, emptied or detached since it was locked. */
+    boolean hasVanished() {
+        return Files.notExists(directory.resolve(LOCK_NAME));
+    }
+
+    /** Call while no Raft server uses the directory. */
+    void recreateDirectory() throws IOException {
+        LOG.warn("dataDirectory={} has lost its files; creating it again", directory);
+        lockChannel.close();
+        lockChannel = lockDirectory(directory);
+        createPrivateDirectory(directory.resolve(TEMPORARY_NAME));
     }
 
     /** Returns an empty directory for files that need not survive a restart. */
@@ -90,7 +108,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     private static Path createPrivateDirectory(Path path) throws IOException {
-        Files.createDirectories(path);
+        LocalFiles.createDirectories(path);
         try {
             Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
         } catch (FileSystemException e) {
@@ -113,19 +131,23 @@ public final class DataDirectory implements AutoCloseable {
         return Files.getFileStore(directory).getUsableSpace() < MIN_FREE_BYTES;
     }
 
-    /** Returns empty if the Raft storage is missing, because Ratis would silently format it. */
+    /** Returns empty if the identity is corrupt, or if Ratis would silently format the storage. */
     Optional<MemberIdentity> readIdentity() throws IOException {
         if (!Files.exists(identityFile)) {
             return Optional.empty();
         }
-        MemberIdentity identity = readIdentityFile(identityFile);
+        MemberIdentity identity;
+        try {
+            identity = StoredFormat.readMessage(identityFile, MemberIdentity.parser());
+        } catch (NewerFormatException e) {
+            throw e;
+        } catch (UnusableStateException e) {
+            LOG.warn("the disk counts as empty: {}", e.getMessage());
+            return Optional.empty();
+        }
         return Files.exists(getLogDirectory(identity).resolve("raft-meta"))
                 ? Optional.of(identity)
                 : Optional.empty();
-    }
-
-    private static MemberIdentity readIdentityFile(Path file) throws IOException {
-        return StoredFormat.decodeMessage(Files.readAllBytes(file), MemberIdentity.parser(), file);
     }
 
     public Optional<GroupDescriptor> findGroup() throws IOException {
@@ -133,37 +155,13 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     void writeIdentity(MemberIdentity identity) throws IOException {
-        DurableFiles.writeMessage(identityFile, identity);
-        Files.deleteIfExists(formerIdentityFile);
+        StoredFormat.writeMessage(identityFile, identity);
     }
 
-    /**
-     * Returns the group epoch of this disk's last member. A disk that never had one keeps the epoch
-     * of the first {@code currentGroup} that it is asked with.
-     */
-    int readFormerGroupEpoch(GroupDescriptor currentGroup) throws IOException {
-        if (!Files.exists(formerIdentityFile)) {
-            DurableFiles.writeMessage(
-                    formerIdentityFile, MemberIdentity.newBuilder().setGroup(currentGroup).build());
-        }
-        return readIdentityFile(formerIdentityFile).getGroup().getGroupEpoch();
-    }
-
-    /** Returns a random id, which lasts as long as this directory. */
-    String readDiskId() throws IOException {
-        Path file = directory.resolve("disk-id");
-        if (!Files.exists(file) || Files.size(file) == 0) {
-            Files.writeString(file, UUID.randomUUID().toString());
-        }
-        return HexFormat.of().formatHex(Files.readAllBytes(file));
-    }
-
-    /** Renames the identity first, so that a crash never leaves it with partial storage. */
+    /** Deletes the identity first, so that a crash never leaves it with partial storage. */
     void deleteMember() throws IOException {
-        if (Files.exists(identityFile)) {
-            Files.move(identityFile, formerIdentityFile, StandardCopyOption.ATOMIC_MOVE);
-        }
-        DurableFiles.syncDirectory(directory);
+        Files.deleteIfExists(identityFile);
+        LocalFiles.syncPath(directory);
         FileUtils.deleteFully(getRaftDirectory());
     }
 

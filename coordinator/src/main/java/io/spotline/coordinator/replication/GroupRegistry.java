@@ -2,7 +2,6 @@ package io.spotline.coordinator.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.spotline.coordinator.metadata.ClusterStore;
 import io.spotline.coordinator.metadata.DecisionLog;
@@ -17,9 +16,12 @@ import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.protocol.security.Credentials;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.StorageException;
+import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreAccessDeniedException;
 import io.spotline.storage.object.StoreUnavailableException;
+import io.spotline.storage.output.MountTable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -68,7 +70,7 @@ public final class GroupRegistry {
     }
 
     /** Throws {@link UnusableStateException} unless the decision log has the whole state. */
-    void verifyLog() throws IOException {
+    private void verifyLog() throws IOException {
         try {
             decisionLog.replayEntries(decisionLog.readLastEntry(0));
         } catch (ObjectNotFoundException e) {
@@ -80,6 +82,7 @@ public final class GroupRegistry {
     /** Fences {@code group} unless it is fenced, so that concurrent calls create one new epoch. */
     void fenceGroup(GroupDescriptor group) throws IOException {
         verifyGroup(group);
+        verifyLog();
         decisionLog.fenceGroup(group.getGroupEpoch());
     }
 
@@ -196,6 +199,13 @@ public final class GroupRegistry {
         return findGroup(0).isEmpty();
     }
 
+    /** Returns the mount point of a directory store whose volume is configured but not mounted. */
+    Optional<Path> findBareMountPoint(MountTable mounts) throws IOException {
+        return StorageUris.isS3Uri(layout.storeUri())
+                ? Optional.empty()
+                : mounts.findBareMountPoint(StorageUris.getPath(layout.storeUri()));
+    }
+
     /** Returns the group epoch of the last decision. */
     synchronized int readGroupEpoch() throws IOException {
         // An operator can have deleted entry lastEntryNumber together with its successor.
@@ -237,24 +247,15 @@ public final class GroupRegistry {
     }
 
     /** Returns the initial member id of {@code address}, unless it was returned before. */
-    Optional<String> claimInitialMemberId(
-            GroupDescriptor group, CoordinatorAddress address, String diskId) throws IOException {
+    Optional<String> claimInitialMemberId(GroupDescriptor group, CoordinatorAddress address)
+            throws IOException {
         String memberId = getInitialMemberId(group, address);
         boolean isClaimed =
                 store.putIfAbsent(
-                        layout.getGroupObjectUri(group.getGroupEpoch(), memberId),
-                        Bytes.concat(diskId.getBytes(UTF_8), claimToken));
+                        layout.getGroupObjectUri(group.getGroupEpoch(), memberId), claimToken);
         // The token stays the same after an exception, because that PUT may have been applied.
         claimToken = createClaimToken();
         return isClaimed ? Optional.of(memberId) : Optional.empty();
-    }
-
-    /** Returns whether the initial member id of {@code address} went to the disk {@code diskId}. */
-    boolean isClaimedBy(GroupDescriptor group, CoordinatorAddress address, String diskId)
-            throws IOException {
-        String uri =
-                layout.getGroupObjectUri(group.getGroupEpoch(), getInitialMemberId(group, address));
-        return new String(store.readBytes(uri), UTF_8).startsWith(diskId);
     }
 
     private static byte[] createClaimToken() {

@@ -1,6 +1,8 @@
 package io.spotline.coordinator.replication;
 
+import com.google.common.base.Throwables;
 import com.google.common.hash.Hashing;
+import io.spotline.coordinator.metadata.NewerFormatException;
 import io.spotline.coordinator.metadata.UnusableStateException;
 import io.spotline.coordinator.replication.GroupClient.LeaderView;
 import io.spotline.protocol.CoordinatorAddress;
@@ -9,7 +11,9 @@ import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.protocol.message.MemberIdentity;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.StoreAccessDeniedException;
+import io.spotline.storage.output.MountTable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * Keeps this coordinator a member of the current group: it resumes the member on its disk, claims
  * an initial member id, or replaces the member at its address under a new id. It repairs an
  * unhealthy member as {@link RepairPolicy} decides. Storage is discarded only once its member id is
- * out of the configuration or its group is fenced.
+ * out of the configuration or its group is fenced. The disk is only a cache of the decision log, so
+ * only storage of a newer format stops the coordinator.
  */
 public final class MemberSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
@@ -49,6 +54,7 @@ public final class MemberSupervisor {
     private final Runnable roleListener;
     private final RepairPolicy repairPolicy;
     private final PeerHttpClient peerClient;
+    private final MountTable mounts;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile @Nullable RaftMember member;
     private volatile boolean isFenceSuspected;
@@ -63,11 +69,8 @@ public final class MemberSupervisor {
     /** The latest group, once this process has held a member id. An empty disk repairs nothing. */
     private @Nullable GroupDescriptor groupToRepair;
 
-    /**
-     * After a fence, another disk has claimed this address's initial member id. A second group with
-     * the same addresses then owns the store, and this coordinator never fences it in turn.
-     */
-    private volatile boolean isSuperseded;
+    /** This coordinator has an empty disk, and has found no current group in its store. */
+    private volatile boolean isAwaitingGroup;
 
     /** The id of the group that this coordinator has no disk of and would recover, or "". */
     private volatile String recoverableGroupId = "";
@@ -83,6 +86,7 @@ public final class MemberSupervisor {
             LeaderLease lease,
             ClusterClock clock,
             PeerHttpClient peerClient,
+            MountTable mounts,
             Runnable roleListener) {
         this.clock = clock;
         this.settings = settings;
@@ -94,6 +98,7 @@ public final class MemberSupervisor {
         repairPolicy =
                 new RepairPolicy(settings.electionTimeout(), addresses.size(), System::nanoTime);
         this.peerClient = peerClient;
+        this.mounts = mounts;
     }
 
     public Optional<RaftMember> findMember() {
@@ -108,9 +113,8 @@ public final class MemberSupervisor {
     /** Returns the part of this coordinator's status by which its peers decide on a recovery. */
     public CoordinatorStatus.Builder createStatus() {
         return CoordinatorStatus.newBuilder()
-                .setGroupDigest(computeGroupDigest())
-                .setRecoverableGroupId(recoverableGroupId)
-                .setIsSuperseded(isSuperseded);
+                .setGroupDigest(isAwaitingGroup ? computeGroupDigest() : "")
+                .setRecoverableGroupId(recoverableGroupId);
     }
 
     /** Runs on a thread of the leader's tenure, until it is interrupted. */
@@ -231,31 +235,19 @@ public final class MemberSupervisor {
         GroupDescriptor group = groupToJoin;
         if (group == null || group.getGroupEpoch() != registry.readGroupEpoch()) {
             recoverableGroupId = "";
-            if (isStoreUnmounted()) {
-                logProblem(
-                        "the store lacks the group of the other coordinators; mount it or correct its URI");
-                return;
-            }
-            if (lacksQuorumForRecoveredGroup()) {
-                logProblem(
-                        "the group of the new epoch is created once most of its coordinators run");
+            if (!canOpenGroup()) {
                 return;
             }
             group = registry.openGroup(addresses);
+            isAwaitingGroup = false;
             if (!group.getAddressesList().equals(addresses)) {
                 throw createAddressMismatch("the store", group);
             }
-            int formerGroupEpoch = dataDirectory.readFormerGroupEpoch(group);
-            String diskId = dataDirectory.readDiskId();
-            Optional<String> initialId =
-                    registry.claimInitialMemberId(group, settings.address(), diskId);
+            Optional<String> initialId = registry.claimInitialMemberId(group, settings.address());
             if (initialId.isPresent()) {
                 formatMember(group, initialId.get());
                 return;
             }
-            isSuperseded =
-                    formerGroupEpoch < group.getGroupEpoch()
-                            && !registry.isClaimedBy(group, settings.address(), diskId);
             groupToJoin = group;
             groupToRepair = groupToRepair == null ? null : group;
         }
@@ -293,7 +285,6 @@ public final class MemberSupervisor {
             LOG.warn(
                     "all coordinators of group epoch {} have lost their disks; recovering from the decision log",
                     group.getGroupEpoch());
-            registry.verifyLog();
             registry.fenceGroup(group);
         } else {
             logProblem(problem + ", or for all other coordinators and the end of the last lease");
@@ -301,9 +292,6 @@ public final class MemberSupervisor {
     }
 
     private Optional<String> findRecoveryObstacle(GroupDescriptor group) throws IOException {
-        if (isSuperseded) {
-            return Optional.of("another machine with its address has taken over the store");
-        }
         if (!lease.isOriginalStore(group)) {
             return Optional.of("the store does not name its own URI, as in a copy");
         }
@@ -314,7 +302,6 @@ public final class MemberSupervisor {
 
     private void formatMember(GroupDescriptor group, String memberId) throws IOException {
         recoverableGroupId = "";
-        isSuperseded = false;
         MemberIdentity identity =
                 MemberIdentity.newBuilder()
                         .setGroup(group)
@@ -340,10 +327,12 @@ public final class MemberSupervisor {
                             roleListener,
                             repairPolicy::recordProgress);
         } catch (IOException e) {
-            throw isFirstStart && needsOperator(e)
-                    ? new UnusableStateException(
-                            e.getMessage()
-                                    + "; if the directory is corrupt, delete it to replace this member")
+            // Ratis tries to exit if its port is in use.
+            boolean needsOperator =
+                    hasCause(e, NewerFormatException.class)
+                            || (isFirstStart && hasCause(e, ExitUtils.ExitException.class));
+            throw needsOperator
+                    ? new UnusableStateException(String.valueOf(e.getMessage()))
                     : new IOException(e.getMessage(), e);
         }
         LOG.info(
@@ -355,22 +344,23 @@ public final class MemberSupervisor {
         roleListener.run();
     }
 
-    /** True for a newer or corrupt format, and for a port in use, for which Ratis tries to exit. */
-    private static boolean needsOperator(@Nullable Throwable failure) {
-        return failure != null
-                && (failure instanceof UnusableStateException
-                        || failure instanceof ExitUtils.ExitException
-                        || needsOperator(failure.getCause()));
+    private static boolean hasCause(Throwable failure, Class<? extends Throwable> type) {
+        return Throwables.getCausalChain(failure).stream().anyMatch(type::isInstance);
     }
 
     private void checkMember() throws IOException {
+        if (dataDirectory.hasVanished()) {
+            stopMember();
+            storageFailure = null;
+            dataDirectory.recreateDirectory();
+        }
         RaftMember current = member;
         if (current == null) {
             startMember();
             return;
         }
         IOException failure = current.getFailure();
-        if (failure instanceof UnusableStateException) {
+        if (failure instanceof NewerFormatException) {
             throw failure;
         }
         if (failure != null) {
@@ -406,10 +396,13 @@ public final class MemberSupervisor {
         if (hasFreeSpace()) {
             List<String> peerRoles =
                     readPeerStatuses(group.getAddressesList()).stream()
-                            .filter(peer -> !peer.getIsSuperseded())
                             .map(CoordinatorStatus::getRole)
                             .toList();
-            boolean mayFenceGroup = !isSuperseded && lease.observeExpiry(group);
+            // An identity on the disk proves that the group is this coordinator's own.
+            boolean mayFenceGroup =
+                    lease.observeExpiry(group)
+                            && (dataDirectory.readIdentity().isPresent()
+                                    || findRecoveryObstacle(group).isEmpty());
             switch (repairPolicy.selectRepair(group.getGroupEpoch(), peerRoles, mayFenceGroup)) {
                 case NONE -> {}
                 case RESTART_SERVER -> {
@@ -450,30 +443,49 @@ public final class MemberSupervisor {
     }
 
     /**
-     * A minority of the fenced group must not take the new epoch from a group with another list of
-     * addresses, which can include some of the old ones.
+     * Returns whether the store has a current group, or a majority of the coordinators has found
+     * that it has none. A minority could see an unmounted store, or take the epoch after a fence
+     * from a group with another list of addresses, which can include some of the old ones.
      */
-    private boolean lacksQuorumForRecoveredGroup() throws IOException {
-        return registry.readGroupEpoch() > 0
-                && registry.findCurrentGroup().isEmpty()
-                && readPeerStatuses(addresses).stream()
-                                .filter(peer -> peer.getGroupDigest().equals(computeGroupDigest()))
-                                .count()
-                        < addresses.size() / 2;
+    private boolean canOpenGroup() throws IOException {
+        if (registry.findCurrentGroup().isPresent()) {
+            return true;
+        }
+        Optional<Path> mountPoint = registry.findBareMountPoint(mounts);
+        if (mountPoint.isPresent()) {
+            isAwaitingGroup = false;
+            logProblem(
+                    "the store is under %s, which %s lists but is not mounted"
+                            .formatted(mountPoint.get(), mounts.configuredMountsFile()));
+            return false;
+        }
+        List<CoordinatorStatus> peers = readPeerStatuses(addresses);
+        // The store is read after the statuses, because a peer may have just created the group.
+        isAwaitingGroup =
+                !(peers.stream().anyMatch(MemberSupervisor::hasGroup) && registry.isStoreEmpty());
+        if (!isAwaitingGroup) {
+            logProblem(
+                    "the store lacks the group of the other coordinators; mount it or correct its URI");
+            return false;
+        }
+        String digest = computeGroupDigest();
+        if (peers.stream().filter(peer -> peer.getGroupDigest().equals(digest)).count()
+                < addresses.size() / 2) {
+            logProblem(
+                    "the store has no current group; one is created once most of %s run with these addresses and credentials"
+                            .formatted(addresses));
+            return false;
+        }
+        return true;
+    }
+
+    private static boolean hasGroup(CoordinatorStatus peer) {
+        return !peer.getCoordinatorId().isEmpty() || !peer.getRecoverableGroupId().isEmpty();
     }
 
     /** Identifies the configured addresses of the group without listing them. */
     private String computeGroupDigest() {
         return Hashing.sha256().hashUnencodedChars(addresses.toString()).toString();
-    }
-
-    /** An unmounted store looks like a new one, but a peer that is a member has used it. */
-    private boolean isStoreUnmounted() throws IOException {
-        return registry.isStoreEmpty()
-                && readPeerStatuses(addresses).stream()
-                        .anyMatch(peer -> !peer.getCoordinatorId().isEmpty())
-                // The peer may have created the group since the first check.
-                && registry.isStoreEmpty();
     }
 
     private void checkGroup(GroupDescriptor group) throws IOException {
@@ -498,7 +510,9 @@ public final class MemberSupervisor {
         RaftPeer self = GroupRegistry.createPeer(current.getMemberId(), settings.address());
         List<RaftPeer> others = selectOtherMembers(view);
         if (others.size() == view.members().size()) {
-            if (current.isRunning()) {
+            // A resumed id may have been removed. Ratis can keep its sender, and a leader that is
+            // asked to add that id then refuses every later change.
+            if (current.isRunning() && !isResumed) {
                 client.setMembers(view, Stream.concat(others.stream(), Stream.of(self)).toList());
                 LOG.info("member {} has caught up and joined the group", self.getId());
             } else {

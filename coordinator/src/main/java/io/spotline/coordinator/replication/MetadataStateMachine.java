@@ -6,12 +6,12 @@ import io.spotline.coordinator.metadata.StoredFormat;
 import io.spotline.protocol.message.CommandFragment;
 import io.spotline.protocol.message.StateCommand;
 import io.spotline.protocol.message.StateImage;
+import io.spotline.storage.object.LocalFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -43,6 +43,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     private ByteString partialCommand = ByteString.EMPTY;
     private volatile @Nullable IOException failure;
     private volatile boolean hasLogFailed;
+    private volatile @Nullable DurableRaftStorage durableStorage;
 
     /** {@code roleListener} runs when this member may have gained or lost leadership. */
     MetadataStateMachine(
@@ -81,7 +82,25 @@ final class MetadataStateMachine extends BaseStateMachine {
             throws IOException {
         super.initialize(server, groupId, raftStorage);
         storage.init(raftStorage);
+        durableStorage = new DurableRaftStorage(raftStorage);
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+        // This opens the log, which needs the snapshot's index.
+        getDurableStorage().interceptVotes(server.getDivision(groupId));
+    }
+
+    private DurableRaftStorage getDurableStorage() {
+        return Objects.requireNonNull(durableStorage);
+    }
+
+    /** Ratis calls this before it syncs and acknowledges new entries. */
+    @Override
+    public CompletableFuture<Void> flush(long logIndex) {
+        try {
+            getDurableStorage().syncSegmentNames();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     /** Ratis calls this before it replaces the snapshot directory with a received one. */
@@ -89,6 +108,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     public void pause() {
         try {
             SnapshotReloads.awaitPendingReload(getServer().join().getDivision(getGroupId()));
+            getDurableStorage().syncReceivedSnapshots();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -99,16 +119,15 @@ final class MetadataStateMachine extends BaseStateMachine {
 
     @Override
     public void reinitialize() throws IOException {
+        getDurableStorage().syncRootDirectory();
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
     }
 
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
         if (snapshot != null) {
-            Path file = snapshot.getFile().getPath();
             state.applyImage(
-                    StoredFormat.decodeMessage(
-                            Files.readAllBytes(file), StateImage.parser(), file));
+                    StoredFormat.readMessage(snapshot.getFile().getPath(), StateImage.parser()));
             partialCommand = ByteString.EMPTY;
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
@@ -122,8 +141,9 @@ final class MetadataStateMachine extends BaseStateMachine {
         configurationCopy.writePendingEntry();
         TermIndex applied = getLastAppliedTermIndex();
         File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
-        DurableFiles.writeMessage(file.toPath(), state.createImage(0));
+        StoredFormat.writeMessage(file.toPath(), state.createImage(0));
         FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+        LocalFiles.syncPath(LocalFiles.getParent(file.toPath()));
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, applied));
         return applied.getIndex();
     }

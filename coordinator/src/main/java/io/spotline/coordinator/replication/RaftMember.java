@@ -1,5 +1,6 @@
 package io.spotline.coordinator.replication;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.metadata.StoredFormat;
@@ -69,8 +70,9 @@ public final class RaftMember implements AutoCloseable {
         ExitUtils.disableSystemExit();
         this.identity = identity;
         this.settings = settings;
-        ConfigurationCopy configurationCopy =
-                new ConfigurationCopy(dataDirectory.getLogDirectory(identity));
+        Path logDirectory = dataDirectory.getLogDirectory(identity);
+        RaftStorageValidator.validateStorage(logDirectory);
+        ConfigurationCopy configurationCopy = new ConfigurationCopy(logDirectory);
         configurationCopy.restoreRatisFile();
         stateMachine = new MetadataStateMachine(configurationCopy, clock, roleListener);
         Path storageDirectory = dataDirectory.createRaftDirectory();
@@ -88,11 +90,13 @@ public final class RaftMember implements AutoCloseable {
         try {
             server.start();
             division = server.getDivision(group.getGroupId());
-            // Entries that are replayed from the disk are not progress.
+            // Entries that are replayed from the disk are not progress, nor is its snapshot.
+            TermIndex applied = stateMachine.getLastAppliedTermIndex();
             lastEntry =
-                    Objects.requireNonNullElse(
-                            division.getRaftLog().getLastEntryTermIndex(),
-                            stateMachine.getLastAppliedTermIndex());
+                    Comparators.max(
+                            applied,
+                            Objects.requireNonNullElse(
+                                    division.getRaftLog().getLastEntryTermIndex(), applied));
             stateMachine.setLastReplayedIndex(lastEntry.getIndex());
         } catch (IOException | RuntimeException e) {
             server.close();

@@ -34,6 +34,7 @@ public record RaftSettings(
     /** Commands are split into entries of this size, so that none delays a heartbeat for long. */
     static final int FRAGMENT_BYTES = 1 << 20;
 
+    static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf(2L * FRAGMENT_BYTES);
     static final long SEGMENT_BYTES = 4L * FRAGMENT_BYTES;
 
     /** Returns the silence after which a leader abandons a joining member. */
@@ -61,7 +62,7 @@ public record RaftSettings(
         RaftServerConfigKeys.setStagingCatchupGap(properties, 16);
         RaftServerConfigKeys.setStagingTimeout(properties, convertDuration(getStagingTimeout()));
 
-        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(2L * FRAGMENT_BYTES));
+        Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(FRAGMENT_BYTES));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(3L * FRAGMENT_BYTES));
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(SEGMENT_BYTES));

@@ -23,9 +23,7 @@ final class SnapshotReloads {
     static void awaitPendingReload(RaftServer.Division division) throws IOException {
         long deadlineNanos = System.nanoTime() + RELOAD_TIMEOUT.toNanos();
         try {
-            Object updater =
-                    ((Supplier<?>) readField(readField(division, "state"), "stateMachineUpdater"))
-                            .get();
+            Object updater = getStateComponent(division, "stateMachineUpdater");
             while (readField(updater, "state").toString().equals("RELOAD")) {
                 if (System.nanoTime() - deadlineNanos > 0) {
                     throw new IOException(
@@ -41,6 +39,12 @@ final class SnapshotReloads {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while the previous snapshot loads");
         }
+    }
+
+    /** Returns a lazily created part of the server's ServerState, and creates it if necessary. */
+    static Object getStateComponent(RaftServer.Division division, String fieldName)
+            throws ReflectiveOperationException {
+        return ((Supplier<?>) readField(readField(division, "state"), fieldName)).get();
     }
 
     private static Object readField(Object instance, String fieldName)

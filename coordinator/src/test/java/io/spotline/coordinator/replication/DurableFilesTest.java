@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.StringValue;
+import io.spotline.coordinator.metadata.StoredFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ class DurableFilesTest {
         private LargeMessageWriter() {}
 
         public static void main(String[] arguments) throws IOException {
-            DurableFiles.writeMessage(Path.of(arguments[0]), StringValue.of("x".repeat(1 << 20)));
+            StoredFormat.writeMessage(Path.of(arguments[0]), StringValue.of("x".repeat(1 << 20)));
         }
     }
 
@@ -26,7 +27,7 @@ class DurableFilesTest {
     @Test
     void keepsOldFileWhenWriteFails() throws Exception {
         Path file = directory.resolve("identity");
-        DurableFiles.writeMessage(file, StringValue.of("old"));
+        StoredFormat.writeMessage(file, StringValue.of("old"));
         byte[] expectedContent = Files.readAllBytes(file);
 
         Process writer =

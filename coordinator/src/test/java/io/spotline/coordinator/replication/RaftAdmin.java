@@ -44,6 +44,23 @@ public final class RaftAdmin {
         }
     }
 
+    /** Has this member, which leads, remove {@code memberId} from the configuration. */
+    public void removeMember(String memberId) throws IOException {
+        RaftGroupId groupId = findGroupId();
+        try (RaftClient client = createClient(groupId)) {
+            var others =
+                    client
+                            .getGroupManagementApi(peer.getId())
+                            .info(groupId)
+                            .getGroup()
+                            .getPeers()
+                            .stream()
+                            .filter(member -> !member.getId().toString().equals(memberId))
+                            .toList();
+            assertThat(client.admin().setConfiguration(others).isSuccess()).isTrue();
+        }
+    }
+
     private RaftGroupId findGroupId() throws IOException {
         try (RaftClient client = createClient(RaftGroupId.randomId())) {
             return client.getGroupManagementApi(peer.getId()).list().getGroupIds().getFirst();

@@ -1,13 +1,13 @@
 package io.spotline.protocol.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -71,7 +70,8 @@ final class BundleGenerator {
                 }
             }
         }
-        Path parent = Files.createDirectories(Objects.requireNonNull(directory.getParent()));
+        Path parent = LocalFiles.getParent(directory.toAbsolutePath());
+        LocalFiles.createDirectories(parent);
         // createTempDirectory sets mode 700.
         return Files.createTempDirectory(parent, ".credentials");
     }
@@ -83,7 +83,7 @@ final class BundleGenerator {
         writePrivateFile(
                 stagingDirectory.resolve(Credentials.API_TOKEN_FILE),
                 tokenPrefix + HexFormat.of().formatHex(token) + "\n");
-        Files.move(stagingDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
+        LocalFiles.publishPath(stagingDirectory, directory);
     }
 
     private static void writeCertificates(Path directory)
@@ -162,9 +162,6 @@ final class BundleGenerator {
     }
 
     private static void writePrivateFile(Path file, String text) throws IOException {
-        Files.createFile(
-                file,
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        LocalFiles.replaceFile(file, text.getBytes(UTF_8));
     }
 }

@@ -31,8 +31,10 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -121,8 +123,37 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     @Override
     public void deleteObjects(Collection<String> uris) throws IOException {
+        Set<Path> changedDirectories = new HashSet<>();
         for (String uri : uris) {
-            runOperation(uri, path -> !Files.isDirectory(path) && Files.deleteIfExists(path));
+            runOperation(
+                    uri, path -> !Files.isDirectory(path) && unlinkPath(path, changedDirectories));
+        }
+        syncDirectories(changedDirectories);
+    }
+
+    /** Returns whether {@code path} existed, and then replaces it by its parent in the set. */
+    private static boolean unlinkPath(Path path, Set<Path> changedDirectories) throws IOException {
+        boolean isDeleted = Files.deleteIfExists(path);
+        if (isDeleted) {
+            changedDirectories.remove(path);
+            changedDirectories.add(LocalFiles.getParent(path));
+        }
+        return isDeleted;
+    }
+
+    private static void syncDirectories(Set<Path> directories) throws IOException {
+        for (Path directory : directories) {
+            runOperation(
+                    StorageUris.formatFileUri(directory),
+                    _ -> {
+                        try {
+                            LocalFiles.syncPath(directory);
+                            return true;
+                        } catch (NoSuchFileException _) {
+                            // Another client has deleted the directory, and syncs its parent.
+                            return false;
+                        }
+                    });
         }
     }
 
@@ -136,28 +167,35 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     @Override
     public void deletePrefix(String directoryUri, Predicate<String> uriFilter) throws IOException {
+        Set<Path> changedDirectories = new HashSet<>();
         runOperation(
                 directoryUri,
                 directory -> {
                     if (Files.isDirectory(directory)) {
-                        deletePath(directory, directoryUri.replaceFirst("/+$", ""), uriFilter);
+                        deletePath(
+                                directory,
+                                directoryUri.replaceFirst("/+$", ""),
+                                uriFilter,
+                                changedDirectories);
                     }
                     return directory;
                 });
+        syncDirectories(changedDirectories);
     }
 
     /**
      * Returns whether {@code path} is gone. A directory's temporary files are deleted with its
      * objects.
      */
-    private static boolean deletePath(Path path, String uri, Predicate<String> uriFilter)
+    private static boolean deletePath(
+            Path path, String uri, Predicate<String> uriFilter, Set<Path> changedDirectories)
             throws IOException {
         boolean isDirectory = Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS);
         if (!isDirectory
                 && (uriFilter.test(uri)
                         || StorageUris.getFileName(uri)
                                 .startsWith(DirectoryListing.TEMPORARY_PREFIX))) {
-            Files.deleteIfExists(path);
+            unlinkPath(path, changedDirectories);
             return true;
         }
         if (!uriFilter.test(uri + "/")) {
@@ -166,13 +204,18 @@ public final class DirectoryObjectStore implements ObjectStore {
         for (int passCount = 1; ; passCount++) {
             boolean isEmpty = true;
             for (Path child : LocalFiles.listChildren(path)) {
-                isEmpty &= deletePath(child, uri + "/" + child.getFileName(), uriFilter);
+                isEmpty &=
+                        deletePath(
+                                child,
+                                uri + "/" + child.getFileName(),
+                                uriFilter,
+                                changedDirectories);
             }
             if (!isEmpty || !isDirectory) {
                 return false;
             }
             try {
-                Files.deleteIfExists(path);
+                unlinkPath(path, changedDirectories);
                 return true;
             } catch (DirectoryNotEmptyException e) {
                 if (passCount == LocalFiles.MAX_DELETE_PASS_COUNT) {

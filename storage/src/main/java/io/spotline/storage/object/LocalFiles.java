@@ -13,6 +13,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
@@ -118,6 +119,28 @@ public final class LocalFiles {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
+    }
+
+    /**
+     * Durably replaces {@code file} by one with mode 600. A failure or a power loss leaves the old
+     * or the new content.
+     */
+    public static void replaceFile(Path file, byte[] content) throws IOException {
+        Path temporaryFile =
+                Files.createTempFile(
+                        getParent(file.toAbsolutePath()), file.getFileName() + ".", null);
+        try {
+            publishPath(Files.write(temporaryFile, content), file);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    /** Durably renames a file, or a directory whose files are durable, to {@code target}. */
+    public static void publishPath(Path source, Path target) throws IOException {
+        syncPath(source);
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(getParent(target.toAbsolutePath()));
     }
 
     /** Appends all of {@code source} to {@code target} inside the kernel. */
