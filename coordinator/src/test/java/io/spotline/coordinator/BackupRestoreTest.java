@@ -5,7 +5,10 @@ import static io.spotline.coordinator.ScriptedWorker.createRegistration;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import io.spotline.protocol.Identifiers;
+import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.manifest.OutputLayout;
@@ -20,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -103,6 +107,50 @@ class BackupRestoreTest extends SingleMemberFixture {
         }
         assertThat(directory.resolve("output/rejects/part-00000.tsv"))
                 .hasContent("\t\t\tsecond execution");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredJobReportsWhatItsManifestRecords(boolean isCancelled) throws Exception {
+        SubmitRequest.Builder request = group.createRequest("output");
+        request.getGraphBuilder()
+                .addCounterNames("rows")
+                .getRejectsOutputBuilder()
+                .setOutputName("rejects")
+                .setMaxRecordCount(2);
+        String jobId = group.submitJob(request);
+        createBackup();
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(
+                    2,
+                    part ->
+                            part.getSideOutputBuilder()
+                                    .putCounters("rows", 3)
+                                    .addRejectedRecordsBuilder());
+            assertThat(group.waitForJobEnd(jobId).getCountersMap()).isEqualTo(Map.of("rows", 6L));
+        }
+        Path manifest = directory.resolve("output").resolve(OutputLayout.MANIFEST_NAME);
+        JsonObject fields = JsonParser.parseString(Files.readString(manifest)).getAsJsonObject();
+        fields.add(
+                "failedBranches",
+                JsonParser.parseString("[{name: S2, stage: align, cause: truncated}]"));
+        Files.writeString(manifest, fields.toString());
+        restoreBackup();
+
+        if (isCancelled) {
+            group.cancelJob(jobId);
+        } else {
+            completeJob(jobId);
+        }
+
+        JobReport report = group.waitForJobEnd(jobId);
+        assertThat(report.getState()).isEqualTo("completed");
+        assertThat(report.getFailedBranchesList())
+                .map(Failure::getBranchName)
+                .containsExactly("S2");
+        assertThat(report.getBranchCounts().getFailedCount()).isEqualTo(1);
+        assertThat(report.getCountersMap()).isEqualTo(Map.of("rows", 6L));
+        assertThat(report.getRejectedRecordCount()).isEqualTo(2);
     }
 
     private static void completeTasksWithRejectedRecord(ScriptedWorker worker, String record)

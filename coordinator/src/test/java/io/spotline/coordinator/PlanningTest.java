@@ -3,6 +3,7 @@ package io.spotline.coordinator;
 import static com.google.common.collect.MoreCollectors.onlyElement;
 import static io.spotline.coordinator.TestGroup.parseReply;
 import static io.spotline.testsupport.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +17,7 @@ import io.spotline.protocol.message.ResultColumn;
 import io.spotline.protocol.message.SqlQuery;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
+import io.spotline.protocol.message.TokenRequest;
 import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -127,6 +129,23 @@ class PlanningTest extends SingleMemberFixture {
 
             assertError(submission.get(), "planning_failed", "5 times; the last cause: the cause");
             assertThat(group.listJobIds()).isEmpty();
+        }
+    }
+
+    @Test
+    void exportsAResultOnlyForItsOwner() throws Exception {
+        String token = "spotline_" + "2".repeat(64);
+        group.callLeader(
+                "PUT",
+                "/v1/tokens/ann",
+                TokenRequest.newBuilder().setRole("submit").setToken(token).build());
+        try (ScriptedWorker worker = connectPlanner(1, 1)) {
+            String path = "/v1/jobs/" + submitQuery(worker) + "/export";
+
+            assertError(
+                    group.sendRequest(0, "POST", path, "{}".getBytes(UTF_8), token),
+                    "forbidden",
+                    "belongs to admin");
         }
     }
 

@@ -69,17 +69,19 @@ class JvmStateIT extends WorkerFaultFixture {
     }
 
     @Test
-    void ignoresTheLocaleTimeZoneAndCharsetOfTheWorker() throws Exception {
+    void ignoresTheLocaleTimeZoneCharsetAndWebhookOfTheWorker() throws Exception {
         startCluster();
         cluster.revokeWorkers();
         awaitWorkerCount(0);
         startExtraWorker(
                 Map.of(
                         "TZ", "Asia/Tokyo",
+                        "SPOTLINE_WEBHOOK_URL", "http://127.0.0.1:9/secret",
                         "LANG", "de_DE.UTF-8",
                         "SPOTLINE_JVM_OPTIONS", "-Duser.language=de -Dfile.encoding=ISO-8859-1"));
 
         assertOutput(submitAction(Action.NONE, 4), DEFAULT_LINE);
+        assertOutput(submitAction(Action.READ_WEBHOOK_URL, 1), "url=null");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.util.JsonFormat;
 import io.spotline.cli.client.JobSubmission;
 import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.coordinator.web.WebPage;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.ClusterStatus;
@@ -332,6 +333,24 @@ class WebPageIT {
         browser.openPage(url);
         browser.typeText("#token", cluster.processes.loadCredentials().getApiToken() + "\n");
         return url;
+    }
+
+    @Test
+    void showsThatACompletedJobLacksBranches() throws Exception {
+        JobReport.Builder report =
+                JobReport.newBuilder().setName("night").setState(JobStates.COMPLETED);
+        report.getBranchCountsBuilder().setCompletedCount(3).setFailedCount(2);
+        Path page =
+                Files.writeString(
+                        directory.resolve("report.html"),
+                        WebPage.formatReportPage(report.build(), ""));
+
+        try (Browser browser = new Browser(directory.resolve("browser"))) {
+            browser.openPage(page.toUri().toString());
+
+            assertThat(browser.getTexts("h1 .state.stalled"))
+                    .containsExactly("completed (2 branches failed)");
+        }
     }
 
     private String exportReport(TestCluster cluster, String jobId) throws Exception {

@@ -2,6 +2,7 @@ package io.spotline.cli.command;
 
 import io.spotline.cli.client.ApiClient;
 import io.spotline.cli.display.Formats;
+import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.display.Table;
 import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ConnectionOptions;
@@ -36,7 +37,7 @@ final class JobsCommand implements Callable<Integer> {
                 table.addRow(
                         job.getJobId(),
                         job.getName(),
-                        job.getState(),
+                        JobFormats.formatOutcome(job),
                         Formats.formatTime(job.getSubmittedEpochSeconds()),
                         Formats.formatSeconds(job.getWallSeconds()),
                         Formats.formatSeconds(job.getComputeSeconds()),

@@ -52,7 +52,18 @@ public final class JobFormats {
 
     static String formatState(JobReport report) {
         String reason = Formats.sanitizeText(report.getStallReason());
-        return report.getState() + (reason.isEmpty() ? "" : " (" + reason + ")");
+        return formatOutcome(report) + (reason.isEmpty() ? "" : " (" + reason + ")");
+    }
+
+    /** Returns the state, with the number of branches that a completed job's output lacks. */
+    public static String formatOutcome(JobReport report) {
+        int failedCount = report.getBranchCounts().getFailedCount();
+        return report.getState().equals(JobStates.COMPLETED) && failedCount > 0
+                ? "completed ("
+                        + failedCount
+                        + (failedCount == 1 ? " branch" : " branches")
+                        + " failed)"
+                : report.getState();
     }
 
     /**

@@ -60,7 +60,10 @@ final class JobReporter {
      */
     Optional<JobReport> findLoggedReport(long jobId) throws IOException, InterruptedException {
         Optional<JobMetadata> job = leader.getState().findJob(jobId);
-        if (job.isEmpty() || !awaitLogged(job.get().getSubmissionSequence())) {
+        if (job.isEmpty()) {
+            return leader.getState().findEvictedReport(jobId);
+        }
+        if (!awaitLogged(job.get().getSubmissionSequence())) {
             return Optional.empty();
         }
         awaitLoggedAccounting(List.of(job.get()));
@@ -98,19 +101,11 @@ final class JobReporter {
                     boolean isLogged =
                             decisionSequencesByJobId.getOrDefault(jobId, 0L)
                                     <= leader.getDecisions().getLoggedSequence();
-                    summaries.add(summarizeReport(replaceUnloggedTimes(jobId, report, isLogged)));
+                    summaries.add(
+                            JobMetadata.summarizeReport(
+                                    replaceUnloggedTimes(jobId, report, isLogged)));
                 });
         return summaries;
-    }
-
-    static JobReport summarizeReport(JobReport report) {
-        return report.toBuilder()
-                .clearStages()
-                .clearDecisions()
-                .clearFailedBranches()
-                .clearTimeline()
-                .clearBreakdown()
-                .build();
     }
 
     /** Has the latest accounting of {@code jobs} logged, unless the store is slow. */

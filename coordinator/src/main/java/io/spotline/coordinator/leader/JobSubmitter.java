@@ -3,7 +3,7 @@ package io.spotline.coordinator.leader;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.spotline.coordinator.access.Caller;
-import io.spotline.coordinator.metadata.JobMetadata;
+import io.spotline.coordinator.metadata.IdempotencyKeys;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.planning.PlanningRequest;
 import io.spotline.coordinator.planning.PlanningService;
@@ -20,6 +20,7 @@ import io.spotline.protocol.message.CacheOwner;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.KeyOwner;
 import io.spotline.protocol.message.RecordOutcome;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.SubmitRequest;
@@ -80,7 +81,11 @@ final class JobSubmitter {
                     key,
                     jobId,
                     () -> submission,
-                    existing -> hasSameDefinition(existing, submission));
+                    existing ->
+                            existing.getDefinitionSha256()
+                                    .equals(
+                                            IdempotencyKeys.digestDefinition(
+                                                    submission.getDefinition())));
         }
         PlanningRequest planning = new PlanningRequest(request);
         while (true) {
@@ -107,13 +112,13 @@ final class JobSubmitter {
             String key,
             long newJobId,
             SubmissionFactory factory,
-            Predicate<JobSubmitted> isSameSubmission)
+            Predicate<KeyOwner> isSameSubmission)
             throws IOException, InterruptedException {
         long jobId = newJobId;
         barriers.awaitRestoredState();
         context.planner().getJars().beginRequest();
         try {
-            if (state.findJobByIdempotencyKey(key).isEmpty()) {
+            if (state.findKeyOwner(key).isEmpty()) {
                 commitSubmission(
                         factory.createSubmission().toBuilder().setOwner(caller.name()).build(),
                         caller);
@@ -121,19 +126,19 @@ final class JobSubmitter {
         } catch (RequestRefusedException e) {
             // A concurrent request with the same key may have reserved or published the output.
             appender.confirmLeadership();
-            if (state.findJobByIdempotencyKey(key).isEmpty()) {
+            if (state.findKeyOwner(key).isEmpty()) {
                 throw e;
             }
         } finally {
             context.planner().getJars().endRequest();
         }
-        Optional<JobMetadata> keyOwner = state.findJobByIdempotencyKey(key);
+        Optional<KeyOwner> keyOwner = state.findKeyOwner(key);
         if (keyOwner.isPresent() && keyOwner.get().getJobId() != jobId) {
             appender.confirmLeadership();
             barriers.awaitDecision();
             jobId = keyOwner.get().getJobId();
             if (!caller.canActFor(keyOwner.get().getOwner())
-                    || !isSameSubmission.test(keyOwner.get().getSubmission().getJobSubmitted())) {
+                    || !isSameSubmission.test(keyOwner.get())) {
                 throw ErrorCode.IDEMPOTENCY_CONFLICT.createException(
                         "idempotency_key=%s belongs to job %s, which has another owner, name, jar, class, query, arguments or output"
                                 .formatted(key, Identifiers.formatId(jobId)));
@@ -230,16 +235,5 @@ final class JobSubmitter {
         return ErrorCode.OUTPUT_RESERVED.createException(
                 "output %s equals, contains or is inside the output that %s has reserved"
                         .formatted(outputUri, owner));
-    }
-
-    private static boolean hasSameDefinition(JobSubmitted existing, JobSubmitted repeated) {
-        JobDefinition expected = existing.getDefinition();
-        return repeated.getDefinition().toBuilder()
-                .setJobId(expected.getJobId())
-                .setJarUri(expected.getJarUri())
-                .setCheckpointUri(expected.getCheckpointUri())
-                .setRetainsNothing(expected.getRetainsNothing())
-                .build()
-                .equals(expected);
     }
 }

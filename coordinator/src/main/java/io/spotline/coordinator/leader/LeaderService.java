@@ -292,9 +292,15 @@ public final class LeaderService {
         return outputs.listFiles(getJob(jobId), outputName);
     }
 
-    public ExportReport exportFiles(long jobId, ExportRequest request)
+    public ExportReport exportFiles(long jobId, Caller caller, ExportRequest request)
             throws IOException, InterruptedException {
-        return outputs.exportFiles(getJob(jobId), request);
+        JobReport report = getJob(jobId);
+        // No SELECT has a report once it has left the list.
+        if (state.findEvictedReport(jobId).isEmpty()
+                && reporter.getJob(jobId).getSubmission().getJobSubmitted().hasQueryResult()) {
+            caller.checkOwner(report.getOwner(), "job " + Identifiers.formatId(jobId));
+        }
+        return outputs.exportFiles(report, request);
     }
 
     public TaskLogPage readTaskLogs(TaskLogQuery query) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package io.spotline.coordinator.leader;
 
 import com.google.protobuf.util.JsonFormat;
+import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.tenure.WebhookConfig;
 import io.spotline.protocol.JobStates;
@@ -71,7 +72,7 @@ final class WebhookNotifier {
                         leader.getDecisions().awaitLogged(committed.getSequence());
                         deliverEnd(
                                 client,
-                                JobReporter.summarizeReport(record.getJobEnded()),
+                                JobMetadata.summarizeReport(record.getJobEnded()),
                                 record.getTimeMicros());
                         commitPosition(committed.getSequence());
                     }

@@ -95,6 +95,17 @@ public record JobMetadata(List<StateRecord> records) {
                 .toList();
     }
 
+    /** Returns {@code report} as the list of jobs has it. */
+    public static JobReport summarizeReport(JobReport report) {
+        return report.toBuilder()
+                .clearStages()
+                .clearDecisions()
+                .clearFailedBranches()
+                .clearTimeline()
+                .clearBreakdown()
+                .build();
+    }
+
     /** Gives {@code report} the times of the job's accounting, if that has a later wall time. */
     public void copyLaterAccounting(JobReport.Builder report) {
         findRecord(RecordCase.ACCOUNTING)

@@ -3,7 +3,9 @@ package io.spotline.coordinator.metadata;
 import com.google.protobuf.ByteString;
 import io.spotline.protocol.message.CacheDeleted;
 import io.spotline.protocol.message.CacheOwner;
+import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.KeyOwner;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.NamedToken;
 import io.spotline.protocol.message.RecordOutcome;
@@ -37,6 +39,8 @@ public final class MetadataState {
 
     private static final long MAX_CLEANED_JOB_BYTES = 32 << 20;
     private static final int MAX_EARLIER_POSITION_COUNT = 256;
+    // The Raft log of an earlier release can have a job with the key of an evicted one.
+    private static final int MIN_EVICTED_KEYS_PLAN_VERSION = 6;
     private static final String WEBHOOK_KEY = "webhook";
 
     /** A running job adds about three records per second, so a generation lasts a few nights. */
@@ -45,6 +49,7 @@ public final class MetadataState {
     private final NavigableMap<Long, StateRecord> recordsBySequence = new TreeMap<>();
     private final Map<Long, RetainedJob> jobsById = new LinkedHashMap<>();
     private final Map<String, Long> jobIdsByIdempotencyKey = new HashMap<>();
+    private final IdempotencyKeys evictedKeys = new IdempotencyKeys(recordsBySequence);
     private final Map<Long, String> reservedOutputsByJobId = new LinkedHashMap<>();
     private final SequencedMap<Long, Long> cleanedBytesByJobId = new LinkedHashMap<>();
     private final Map<String, Long> clusterSequencesByKey = new HashMap<>();
@@ -117,7 +122,9 @@ public final class MetadataState {
                             || proposal.getIdleJarGenerationCount() > idleJarGenerationCount;
         } else if (record.hasJobSubmitted()) {
             JobSubmitted submission = record.getJobSubmitted();
-            if (jobIdsByIdempotencyKey.containsKey(submission.getIdempotencyKey())) {
+            if (jobIdsByIdempotencyKey.containsKey(submission.getIdempotencyKey())
+                    || (submission.getGraph().getPlanVersion() >= MIN_EVICTED_KEYS_PLAN_VERSION
+                            && evictedKeys.findOwner(submission.getIdempotencyKey()).isPresent())) {
                 return RecordOutcome.RECORD_OUTCOME_DUPLICATE_KEY;
             }
             if (findOutputOwner(submission.getDefinition().getOutputUri()).isPresent()) {
@@ -154,6 +161,10 @@ public final class MetadataState {
     }
 
     private void addRecord(StateRecord added) {
+        if (added.hasKeyOwner()) {
+            evictedKeys.addRecord(added);
+            return;
+        }
         MetadataRecord record = added.getRecord();
         long jobId = record.getJobId();
         if (jobId == 0) {
@@ -210,7 +221,9 @@ public final class MetadataState {
             RetainedJob job = Objects.requireNonNull(jobsById.remove(oldest.getKey()));
             jobIdsByIdempotencyKey.remove(job.getSubmission().getIdempotencyKey());
             evictionSequence = Math.max(evictionSequence, job.getLastSequence());
+            JobMetadata metadata = job.createMetadata();
             job.removeAllRecords();
+            evictedKeys.addEvictedJob(metadata);
         }
     }
 
@@ -237,6 +250,7 @@ public final class MetadataState {
             recordsBySequence.clear();
             jobsById.clear();
             jobIdsByIdempotencyKey.clear();
+            evictedKeys.clearKeys();
             reservedOutputsByJobId.clear();
             cleanedBytesByJobId.clear();
             clusterSequencesByKey.clear();
@@ -328,8 +342,16 @@ public final class MetadataState {
         return Optional.ofNullable(jobsById.get(jobId)).map(RetainedJob::createMetadata);
     }
 
-    public synchronized Optional<JobMetadata> findJobByIdempotencyKey(String key) {
-        return Optional.ofNullable(jobIdsByIdempotencyKey.get(key)).flatMap(this::findJob);
+    public synchronized Optional<KeyOwner> findKeyOwner(String key) {
+        return Optional.ofNullable(jobIdsByIdempotencyKey.get(key))
+                .flatMap(this::findJob)
+                .map(IdempotencyKeys::describeOwner)
+                .or(() -> evictedKeys.findOwner(key));
+    }
+
+    /** Returns the summary of a job that has left the list, while its idempotency key lasts. */
+    public synchronized Optional<JobReport> findEvictedReport(long jobId) {
+        return evictedKeys.findSummary(jobId);
     }
 
     /** Returns empty for a job that has been cleaned. Unlike {@link #findJob}, copies nothing. */

@@ -289,10 +289,15 @@ final class RetainedJob {
         return result.build();
     }
 
-    /** So can a branch be excluded. A replayed end lacks the records after the job's cleanup. */
+    /**
+     * So can a branch be excluded, but a completed job has the exclusions of its manifest. A
+     * replayed end lacks the records after the job's cleanup.
+     */
     private StateRecord addFailedBranches(StateRecord end) {
         List<Failure> failures = createMetadata().listFailedBranches(Long.MAX_VALUE);
-        if (failures.size() <= end.getRecord().getJobEnded().getFailedBranchesCount()) {
+        JobReport report = end.getRecord().getJobEnded();
+        if (report.getState().equals(JobStates.COMPLETED)
+                || failures.size() <= report.getFailedBranchesCount()) {
             return end;
         }
         StateRecord.Builder result = end.toBuilder();

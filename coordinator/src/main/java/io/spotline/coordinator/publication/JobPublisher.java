@@ -15,10 +15,11 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.TsvColumns;
 import io.spotline.scheduler.SchedulerEvent;
-import io.spotline.storage.manifest.FailedBranch;
+import io.spotline.storage.manifest.JobTotals;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputLimitException;
+import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.manifest.TsvValues;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
@@ -42,6 +43,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -332,8 +334,26 @@ public final class JobPublisher {
                         }
                         throw e;
                     }
-                    endJob(job, JobReport.newBuilder().setState(JobStates.COMPLETED));
+                    OutputOutcome outcome = readOutcome(submission, decision, attempts);
+                    endJob(
+                            job,
+                            report -> outcome.updateReport(report.setState(JobStates.COMPLETED)));
                 });
+    }
+
+    /** The manifest that stays can be that of another execution, with other failed branches. */
+    private OutputOutcome readOutcome(
+            JobSubmitted submission, CommitDecided decision, PublicationAttempts attempts)
+            throws IOException {
+        JobDefinition job = submission.getDefinition();
+        OutputCommit commit = convertCommit(job, decision);
+        Optional<OutputManifest> manifest =
+                attempts.mayFollowEarlierExecution(submission)
+                                || leader.getOutputFinder().mayHaveEarlierOutput(job.getJobId())
+                        ? publisher.findOwnManifest(job.getOutputUri(), job.getJobId())
+                        : Optional.empty();
+        return manifest.map(OutputOutcome::readManifest)
+                .orElse(new OutputOutcome(commit.failedBranches(), commit.totals()));
     }
 
     /** An output that a user has moved, even during this check, is not damaged. */
@@ -468,17 +488,16 @@ public final class JobPublisher {
         String message = "cannot publish " + job.getOutputUri() + ": " + reason;
         endJob(
                 job,
-                JobReport.newBuilder()
-                        .setState(JobStates.FAILED)
-                        .setFailure(Failure.newBuilder().setMessage(message)));
+                report ->
+                        report.setState(JobStates.FAILED)
+                                .setFailure(Failure.newBuilder().setMessage(message)));
     }
 
-    private void endJob(JobDefinition job, JobReport.Builder outcome)
+    private void endJob(JobDefinition job, Consumer<JobReport.Builder> setOutcome)
             throws IOException, InterruptedException {
         JobReport.Builder report =
-                leader.createReport(job.getJobId()).toBuilder()
-                        .clearStallReason()
-                        .mergeFrom(outcome.build());
+                leader.createReport(job.getJobId()).toBuilder().clearStallReason();
+        setOutcome.accept(report);
         leader.getAppender()
                 .commitRecord(
                         leader.getClock()
@@ -497,13 +516,13 @@ public final class JobPublisher {
                 job.getJobId(),
                 decision.getOutputsList().stream().map(JobPublisher::convertOutput).toList(),
                 decision.getFailedBranchesList().stream()
-                        .map(
-                                failure ->
-                                        new FailedBranch(
-                                                failure.getBranchName(),
-                                                failure.getStageName(),
-                                                failure.getMessage()))
-                        .toList());
+                        .map(OutputOutcome::convertFailure)
+                        .toList(),
+                decision.hasTotals()
+                        ? new JobTotals(
+                                decision.getTotals().getCountersMap(),
+                                decision.getTotals().getRejectedRecordCount())
+                        : null);
     }
 
     private static OutputCommit.Output convertOutput(CommittedOutput output) {

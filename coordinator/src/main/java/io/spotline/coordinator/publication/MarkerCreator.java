@@ -12,9 +12,11 @@ import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.StoreUnavailableException;
 import io.spotline.storage.output.MountTable;
 import io.spotline.storage.output.OutputMarker;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -48,12 +50,17 @@ public final class MarkerCreator {
             }
             return Optional.empty();
         }
+        Optional<Path> barePoint =
+                mounts.findBareMountPoint(StorageUris.getPath(job.getOutputUri()));
+        if (barePoint.isPresent() && !marker.hasAttemptsDirectory()) {
+            throw new StoreUnavailableException(
+                    job.getOutputUri(),
+                    new IOException(mounts.describeBareMountPoint(barePoint.get())));
+        }
         // Releases before 0.4.0 wrote parts without a marker.
         if (!metadata.getSubmission().getJobSubmitted().getHasOutputMarker()
                 && !marker.hasAttemptsDirectory()
-                && (hasWrittenParts(metadata)
-                        || mounts.findBareMountPoint(StorageUris.getPath(job.getOutputUri()))
-                                .isPresent())) {
+                && hasWrittenParts(metadata)) {
             marker.verifyMarker();
         }
         marker.createMarker();

@@ -9,6 +9,7 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.RecordOutcome;
 import io.spotline.storage.manifest.MalformedManifestException;
+import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StoreUnavailableException;
 import io.spotline.storage.output.OutputPublisher;
@@ -43,12 +44,13 @@ public final class OutputFinder {
 
     @FunctionalInterface
     private interface OutputCheck {
-        boolean checkOutput(JobMetadata job) throws IOException, InterruptedException;
+        Optional<OutputOutcome> checkOutput(JobMetadata job)
+                throws IOException, InterruptedException;
     }
 
     private final PublishingTenure leader;
     private final OutputPublisher publisher;
-    private final Map<Long, CompletableFuture<Boolean>> endChecksByJobId =
+    private final Map<Long, CompletableFuture<Optional<OutputOutcome>>> endChecksByJobId =
             new ConcurrentHashMap<>();
     private final Map<Long, String> stallReasonsByJobId = new ConcurrentHashMap<>();
 
@@ -93,12 +95,12 @@ public final class OutputFinder {
 
     /**
      * Commits a failure or cancellation. If the job's intact output exists, the job completes
-     * instead, without the totals of its partial repetition.
+     * instead, with the results in its manifest.
      */
     public void commitEnd(long jobId, EndFactory factory) throws IOException, InterruptedException {
-        boolean isPublished = hasIntactOutput(jobId);
+        Optional<OutputOutcome> outcome = findIntactOutput(jobId);
         MetadataRecord.Builder end = factory.createEnd();
-        if (isPublished) {
+        if (outcome.isPresent()) {
             end.clearIsCommitAbandoned()
                     .getJobEndedBuilder()
                     .setState(JobStates.COMPLETED)
@@ -107,6 +109,7 @@ public final class OutputFinder {
                     .clearStages()
                     .clearCounters()
                     .clearRejectedRecordCount();
+            outcome.get().updateReport(end.getJobEndedBuilder());
         }
         leader.raiseWallTime(jobId, end.getJobEndedBuilder());
         // The retention starts now, however long the check has taken.
@@ -132,13 +135,15 @@ public final class OutputFinder {
         return isAccepted;
     }
 
-    private boolean checkInheritedOutput(JobMetadata job) throws IOException, InterruptedException {
-        if (!hasOwnManifest(job)) {
+    private Optional<OutputOutcome> checkInheritedOutput(JobMetadata job)
+            throws IOException, InterruptedException {
+        Optional<OutputOutcome> outcome = readOwnManifest(job);
+        if (outcome.isEmpty()) {
             unpublishedJobIds.add(job.getJobId());
-            return false;
+        } else if (publisher.isPublishedBy(job.getDefinition().getOutputUri(), job.getJobId())) {
+            recordOutput(job.getJobId());
         }
-        return publisher.isPublishedBy(job.getDefinition().getOutputUri(), job.getJobId())
-                && recordOutput(job.getJobId());
+        return outcome;
     }
 
     /**
@@ -153,38 +158,46 @@ public final class OutputFinder {
 
     /** Returns whether this or another execution of an unfinished job can have published. */
     boolean mayHaveOutput(long jobId) {
-        return findUnfinishedJob(jobId).filter(this::mayHaveEarlierOutput).isPresent()
+        return mayHaveEarlierOutput(jobId)
                 || (leader.getPublisher().findUndecidedJob(jobId).isEmpty()
                         && !PublicationAttempts.hasUnpublishedCommit(leader, jobId));
     }
 
-    private boolean hasIntactOutput(long jobId) throws IOException, InterruptedException {
+    boolean mayHaveEarlierOutput(long jobId) {
+        return findUnfinishedJob(jobId).filter(this::mayHaveEarlierOutput).isPresent();
+    }
+
+    private Optional<OutputOutcome> findIntactOutput(long jobId)
+            throws IOException, InterruptedException {
         if (leader.getPublisher().findUndecidedJob(jobId).isEmpty()
                 && !(PublicationAttempts.hasUnpublishedCommit(leader, jobId)
-                        && findUnfinishedJob(jobId)
-                                .filter(this::mayHaveEarlierOutput)
-                                .isPresent())) {
-            return false;
+                        && mayHaveEarlierOutput(jobId))) {
+            return Optional.empty();
         }
-        CompletableFuture<Boolean> check = startEndCheck(jobId);
-        return Futures.awaitResult(
+        CompletableFuture<Optional<OutputOutcome>> check = startEndCheck(jobId);
+        Optional<OutputOutcome> outcome =
+                Futures.awaitResult(
                         check.copy()
                                 .completeOnTimeout(
-                                        false, END_CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
-                || (findUnfinishedJob(jobId).filter(this::mayHaveEarlierOutput).isPresent()
-                        && Futures.awaitResult(check));
+                                        Optional.empty(),
+                                        END_CHECK_TIMEOUT.toMillis(),
+                                        TimeUnit.MILLISECONDS));
+        return outcome.isEmpty() && mayHaveEarlierOutput(jobId)
+                ? Futures.awaitResult(check)
+                : outcome;
     }
 
     /** Repeated cancellations share one check, which can read the whole output. */
-    private CompletableFuture<Boolean> startEndCheck(long jobId) {
-        CompletableFuture<Boolean> check = new CompletableFuture<>();
-        CompletableFuture<Boolean> runningCheck = endChecksByJobId.putIfAbsent(jobId, check);
+    private CompletableFuture<Optional<OutputOutcome>> startEndCheck(long jobId) {
+        CompletableFuture<Optional<OutputOutcome>> check = new CompletableFuture<>();
+        CompletableFuture<Optional<OutputOutcome>> runningCheck =
+                endChecksByJobId.putIfAbsent(jobId, check);
         if (runningCheck != null) {
             return runningCheck;
         }
         leader.startTask(
                 () -> {
-                    boolean isIntact =
+                    Optional<OutputOutcome> outcome =
                             retryCheck(
                                     jobId,
                                     this::recordAndVerifyOutput,
@@ -195,32 +208,35 @@ public final class OutputFinder {
                                                             + error.getMessage()));
                     stallReasonsByJobId.remove(jobId);
                     endChecksByJobId.remove(jobId);
-                    check.complete(isIntact);
+                    check.complete(outcome);
                 });
         return check;
     }
 
     /** Also records a damaged output, so that the cleanup keeps its remaining parts. */
-    private boolean recordAndVerifyOutput(JobMetadata job)
+    private Optional<OutputOutcome> recordAndVerifyOutput(JobMetadata job)
             throws IOException, InterruptedException {
         long jobId = job.getJobId();
-        if (!hasOwnManifest(job)
+        Optional<OutputOutcome> outcome = readOwnManifest(job);
+        if (outcome.isEmpty()
                 || (job.findRecord(RecordCase.OUTPUT_FOUND).isEmpty() && !recordOutput(jobId))) {
-            return false;
+            return Optional.empty();
         }
         stallReasonsByJobId.putIfAbsent(
                 jobId, "verifying the output that an earlier execution has published");
-        return publisher.holdsIntactOutput(job.getDefinition().getOutputUri(), jobId);
+        return publisher.holdsIntactOutput(job.getDefinition().getOutputUri(), jobId)
+                ? outcome
+                : Optional.empty();
     }
 
     /** Throws if the manifest of an earlier execution can be on an absent volume or bucket. */
-    private boolean hasOwnManifest(JobMetadata job) throws IOException {
+    private Optional<OutputOutcome> readOwnManifest(JobMetadata job) throws IOException {
         // The volume can be mounted or unmounted during the lookup.
         verifyVolume(job);
-        boolean isPresent =
-                publisher.hasOwnManifest(job.getDefinition().getOutputUri(), job.getJobId());
+        Optional<OutputManifest> manifest =
+                publisher.findOwnManifest(job.getDefinition().getOutputUri(), job.getJobId());
         verifyVolume(job);
-        return isPresent;
+        return manifest.map(OutputOutcome::readManifest);
     }
 
     private void verifyVolume(JobMetadata job) throws IOException {
@@ -230,7 +246,8 @@ public final class OutputFinder {
         }
     }
 
-    private boolean retryCheck(long jobId, OutputCheck check, Consumer<IOException> retryListener)
+    private Optional<OutputOutcome> retryCheck(
+            long jobId, OutputCheck check, Consumer<IOException> retryListener)
             throws InterruptedException {
         for (Optional<JobMetadata> job = findUnfinishedJob(jobId);
                 job.isPresent();
@@ -250,13 +267,12 @@ public final class OutputFinder {
                 Thread.sleep(RETRY_DELAY);
             }
         }
-        return false;
+        return Optional.empty();
     }
 
     private boolean isRetriable(long jobId, IOException error) {
         return error instanceof StoreUnavailableException
-                || (!(error instanceof MalformedManifestException)
-                        && findUnfinishedJob(jobId).filter(this::mayHaveEarlierOutput).isPresent());
+                || (!(error instanceof MalformedManifestException) && mayHaveEarlierOutput(jobId));
     }
 
     private Optional<JobMetadata> findUnfinishedJob(long jobId) {

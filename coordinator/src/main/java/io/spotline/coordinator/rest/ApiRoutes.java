@@ -160,6 +160,7 @@ final class ApiRoutes {
                         getLeader()
                                 .exportFiles(
                                         request.getJobId(),
+                                        request.getCaller(),
                                         request.parseBody(ExportRequest.newBuilder()).build()));
     }
 

@@ -196,7 +196,8 @@ public final class DecisionWriter implements RecordFeed.DecisionFlusher {
 
     /**
      * Has the record with {@code sequence} logged soon. Nothing waits for it, but a recovery keeps
-     * only the partitions that derive from logged records, and waits only for logged workers.
+     * only logged times and the partitions that derive from logged records, and waits only for
+     * logged workers.
      */
     @Override
     public void requestDeferredFlush(long sequence) {

@@ -1,10 +1,13 @@
 package io.spotline.coordinator.tenure;
 
+import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.StateRecord;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -28,6 +31,7 @@ public final class RecordFeed {
     private final DecisionFlusher decisions;
     private final Consumer<MetadataRecord> receiver;
     private final Set<Long> unfinishedJobIds = new HashSet<>();
+    private final Map<Long, List<Double>> accountedTimesByJobId = new HashMap<>();
     private final Queue<StateRecord> heldRecords = new ArrayDeque<>();
     private long deliveredSequence;
     private long resolvedSequence;
@@ -53,6 +57,7 @@ public final class RecordFeed {
                 resolvedSequence = deliveredSequence;
             }
             if (committed.getRecord().hasStageResolved()
+                    || updateAccountedTimes(committed.getRecord())
                     || (committed.getRecord().hasFleetChanged() && !unfinishedJobIds.isEmpty())) {
                 decisions.requestDeferredFlush(deliveredSequence);
             }
@@ -67,6 +72,20 @@ public final class RecordFeed {
             }
         }
         releaseLoggedRecords();
+    }
+
+    /**
+     * Returns whether {@code record} has compute or billed time that a recovery would otherwise
+     * lose. A job without workers thus writes no entries.
+     */
+    private boolean updateAccountedTimes(MetadataRecord record) {
+        if (!record.hasAccounting()) {
+            return false;
+        }
+        JobReport accounting = record.getAccounting();
+        List<Double> times =
+                List.of(accounting.getComputeSeconds(), accounting.getBilledWorkerSeconds());
+        return !times.equals(accountedTimesByJobId.put(record.getJobId(), times));
     }
 
     public void releaseLoggedRecords() {
@@ -97,6 +116,7 @@ public final class RecordFeed {
         }
         if (record.hasJobEnded()) {
             unfinishedJobIds.remove(jobId);
+            accountedTimesByJobId.remove(jobId);
         }
     }
 }

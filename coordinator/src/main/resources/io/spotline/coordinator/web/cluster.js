@@ -31,7 +31,7 @@ const JOB_COLUMNS = [
   JOB_LINK_COLUMN,
   {
     heading: "State",
-    getContent: (job) => [createStateBadge(job.state), job.state === "stalled" && createElement("div", { class: "muted" }, job.stall_reason)],
+    getContent: (job) => [createStateBadge(job), job.state === "stalled" && createElement("div", { class: "muted" }, job.stall_reason)],
     getSortKey: (job) => job.state,
   },
   JOB_NAME_COLUMN,

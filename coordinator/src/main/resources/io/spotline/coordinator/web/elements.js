@@ -48,8 +48,15 @@ function createAlert(style, ...children) {
   return createElement("div", { class: `alert ${style}` }, ...children);
 }
 
-function createStateBadge(state) {
-  return createElement("span", { class: `state ${state}` }, state);
+/** Returns the state, with the number of branches that a completed job's output lacks. */
+function formatOutcome(job) {
+  const failedCount = job.state === "completed" && job.branch_counts?.failed_count;
+  return failedCount ? `completed (${formatCount(failedCount)} ${failedCount === 1 ? "branch" : "branches"} failed)` : job.state;
+}
+
+function createStateBadge(job) {
+  const outcome = formatOutcome(job);
+  return createElement("span", { class: `state ${outcome === job.state ? job.state : "stalled"}` }, outcome);
 }
 
 function createSwatch(color) {

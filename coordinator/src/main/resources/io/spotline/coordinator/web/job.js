@@ -27,7 +27,7 @@ function createJobHeading(job, origin) {
     `output ${job.output_uri}`,
   ];
   return [
-    createElement("h1", {}, job.name, " ", createStateBadge(job.state), " ", origin && createElement("span", { id: "origin", class: "state stalled" }, origin)),
+    createElement("h1", {}, job.name, " ", createStateBadge(job), " ", origin && createElement("span", { id: "origin", class: "state stalled" }, origin)),
     createElement("p", { class: "muted" }, fields.filter(Boolean).join(" · ")),
     createAlerts(job),
   ];
@@ -85,7 +85,7 @@ function createJobView(origin = "") {
     showJob(job) {
       stages = listStages(job);
       wallSeconds = Math.max(job.wall_seconds, ...stages.map(({ interval }) => interval?.end ?? 0)) || 1;
-      document.title = `${job.name}: ${job.state} · Spotline`;
+      document.title = `${job.name}: ${formatOutcome(job)} · Spotline`;
       setChildren(heading, createJobHeading(job, origin));
       setChildren(figures, createJobFigures(job, stages));
       setChildren(timeCauses, [createTimeChart(job), createTimeFindings(job, stages)]);

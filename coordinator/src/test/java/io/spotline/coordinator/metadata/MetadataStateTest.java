@@ -234,8 +234,27 @@ class MetadataStateTest {
         assertThat(state.getClusterRecords()).hasSize(1);
         assertThat(state.findJob(1).orElseThrow().records())
                 .hasSize(2 + RetainedJob.MAX_LOG_MESSAGE_COUNT);
-        assertThat(state.findJobByIdempotencyKey("key 2")).isEmpty();
+        assertThat(state.findJob(2)).isEmpty();
         assertThat(state.createImage(1).getBaseSequence()).as("changes of evicted jobs").isZero();
+    }
+
+    @Test
+    void keepsABoundedNumberOfEvictedKeysOnEveryReplica() {
+        MetadataState replica = new MetadataState();
+        int jobCount = MetadataState.MAX_CLEANED_JOB_COUNT + IdempotencyKeys.MAX_KEY_COUNT + 1;
+        for (long jobId = 1; jobId <= jobCount; jobId++) {
+            submitJob(jobId, "key " + jobId, "s3://b/out");
+            endJob(jobId, JobStates.FAILED);
+            markCleaned(jobId);
+            if (jobId % 100 == 1) {
+                replica.applyImage(state.createImage(replica.getPosition().getSequence()));
+            }
+        }
+
+        assertThat(state.findKeyOwner("key 1")).isEmpty();
+        assertThat(state.findKeyOwner("key 2").orElseThrow().getJobId()).isEqualTo(2);
+        assertThat(state.findEvictedReport(2).orElseThrow().getState()).isEqualTo(JobStates.FAILED);
+        assertThat(replica.createImage(0).equals(state.createImage(0))).isTrue();
     }
 
     @Test

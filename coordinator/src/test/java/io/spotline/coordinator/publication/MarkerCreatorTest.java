@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The output is directly below the mount point. Renaming that directory simulates an unmount. */
@@ -59,8 +61,9 @@ class MarkerCreatorTest {
         assertThat(MarkerCreator.createMarker(createJobWithRunningSink(0))).isPresent();
     }
 
-    @Test
-    void requiresTheConfiguredVolumeOfAnUpgradedJobWithoutParts() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requiresTheConfiguredVolumeOfAJobWithoutParts(boolean isUpgraded) throws IOException {
         String entry =
                 "server:/data " + directory.toRealPath().resolve("volume") + " nfs nofail 0 0\n";
         MountTable mounts =
@@ -68,7 +71,12 @@ class MarkerCreatorTest {
                         Files.writeString(directory.resolve("fstab"), "# volumes\n\n" + entry),
                         Files.writeString(directory.resolve("mounts"), "/dev/sda / ext4 rw 0 0\n"));
         Files.createDirectory(directory.resolve("volume"));
-        JobMetadata job = createJobWithRunningSink(0);
+        StateRecord.Builder submission = createSubmission().toBuilder();
+        submission.getRecordBuilder().getJobSubmittedBuilder().setHasOutputMarker(true);
+        JobMetadata job =
+                isUpgraded
+                        ? createJobWithRunningSink(0)
+                        : new JobMetadata(List.of(submission.build()));
 
         assertThatThrownBy(() -> MarkerCreator.createMarker(job, mounts))
                 .hasMessageContaining("mount");

@@ -3,6 +3,7 @@ package io.spotline.scheduler.progress;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.CachedStage;
 import io.spotline.protocol.message.CommitDecided;
+import io.spotline.protocol.message.CommitTotals;
 import io.spotline.protocol.message.CommittedOutput;
 import io.spotline.protocol.message.SideOutput;
 import io.spotline.protocol.message.Stage;
@@ -121,13 +122,19 @@ final class JobCommits {
                                 }
                             }
                         });
+        List<SideOutput> sideOutputs = sums.stream().map(SideOutputs.StageSum::sum).toList();
+        if (graph.hasRejectsOutput() || graph.getCounterNamesCount() > 0) {
+            CommitTotals.Builder totals = record.getTotalsBuilder();
+            graph.getCounterNamesList().forEach(name -> totals.putCounters(name, 0));
+            SideOutput sum = SideOutputs.sumParts(sideOutputs);
+            totals.putAllCounters(sum.getCountersMap())
+                    .setRejectedRecordCount(sum.getRejectedRecordsCount());
+        }
         if (graph.hasRejectsOutput()) {
             record.addOutputsBuilder()
                     .setOutputName(graph.getRejectsOutput().getOutputName())
                     .setFileSuffix(SideOutputs.REJECTS_FILE_SUFFIX)
-                    .setContent(
-                            SideOutputs.formatRejects(
-                                    sums.stream().map(SideOutputs.StageSum::sum).toList()));
+                    .setContent(SideOutputs.formatRejects(sideOutputs));
         }
         return record.build();
     }

@@ -7,9 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The decision to publish exactly these part files at {@code outputUri}. */
 public record OutputCommit(
-        String outputUri, long jobId, List<Output> outputs, List<FailedBranch> failedBranches) {
+        String outputUri,
+        long jobId,
+        List<Output> outputs,
+        List<FailedBranch> failedBranches,
+        @Nullable JobTotals totals) {
     public OutputCommit(String outputUri, long jobId, List<Output> outputs) {
-        this(outputUri, jobId, outputs, List.of());
+        this(outputUri, jobId, outputs, List.of(), null);
     }
 
     /**

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputs the names of the job's sinks
  * @param tsvValues by output name; null if no output needs an entry
  * @param failedBranches null if the job has excluded no branch
+ * @param totals null if the job has neither counters nor a rejects output, and up to release 0.5.0
  */
 public record OutputManifest(
         String format,
@@ -41,6 +42,7 @@ public record OutputManifest(
         List<String> outputs,
         @Nullable Map<String, TsvValues> tsvValues,
         @Nullable List<FailedBranch> failedBranches,
+        @Nullable JobTotals totals,
         List<Entry> files) {
     /** Limits the sum of {@link #estimateEntryBytes} that a job commits. Readers have no limit. */
     public static final long MAX_BYTES = 256L << 20;
@@ -122,7 +124,8 @@ public record OutputManifest(
             List<String> outputs,
             Map<String, TsvValues> tsvValues,
             List<Entry> files) {
-        return new OutputManifest(FORMAT, VERSION, jobId, jobId, outputs, tsvValues, null, files);
+        return new OutputManifest(
+                FORMAT, VERSION, jobId, jobId, outputs, tsvValues, null, null, files);
     }
 
     /** Describes {@code commit}, with objects relative to {@code baseUri}. */
@@ -169,6 +172,7 @@ public record OutputManifest(
                 commit.outputs().stream().map(OutputCommit.Output::name).toList(),
                 tsvValues,
                 commit.failedBranches(),
+                commit.totals(),
                 files);
     }
 
@@ -214,6 +218,7 @@ public record OutputManifest(
                 selectedNames,
                 tsvValues,
                 failedBranches,
+                totals,
                 files.stream()
                         .filter(
                                 file ->
@@ -248,6 +253,7 @@ public record OutputManifest(
                 outputs,
                 tsvValues,
                 failedBranches,
+                totals,
                 newFiles);
     }
 

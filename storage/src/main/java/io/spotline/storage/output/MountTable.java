@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Two files in the format of fstab(5): the volumes that should be mounted, and those that are. */
 public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
@@ -19,7 +22,7 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
     public Optional<Path> findBareMountPoint(Path path) throws IOException {
         Path target = StagingDirectory.resolveTarget(path);
         List<Path> activePoints = readActiveMountPoints();
-        for (Path configuredPoint : readMountPoints(configuredMountsFile)) {
+        for (Path configuredPoint : readConfiguredMountPoints()) {
             // A lookup on an unrelated volume could block on its file server.
             if (activePoints.stream()
                     .filter(configuredPoint::startsWith)
@@ -38,11 +41,50 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
         return Optional.empty();
     }
 
-    public List<Path> readActiveMountPoints() throws IOException {
-        return readMountPoints(activeMountsFile);
+    /**
+     * Returns a configured mount point whose volume is not mounted, and that is at or above one of
+     * {@code directories}, or has a path that starts with one of {@code treePrefixes}.
+     */
+    public Optional<Path> findBareMountPoint(
+            Collection<Path> directories, Collection<String> treePrefixes) throws IOException {
+        List<Path> inactivePoints = new ArrayList<>(readConfiguredMountPoints());
+        inactivePoints.removeAll(readActiveMountPoints());
+        if (inactivePoints.isEmpty()) {
+            return Optional.empty();
+        }
+        List<Path> paths = new ArrayList<>(directories);
+        inactivePoints.stream()
+                .filter(point -> treePrefixes.stream().anyMatch(point.toString()::startsWith))
+                .forEach(paths::add);
+        for (Path path : paths) {
+            Optional<Path> point = findBareMountPoint(path);
+            if (point.isPresent()) {
+                return point;
+            }
+        }
+        return Optional.empty();
     }
 
-    private static List<Path> readMountPoints(Path file) throws IOException {
+    /** Describes a result of {@link #findBareMountPoint(Path)} for an error message. */
+    public String describeBareMountPoint(Path point) {
+        return "%s lists the volume at %s, which is not mounted; mount it, or give it the option noauto"
+                .formatted(configuredMountsFile, point);
+    }
+
+    public List<Path> readActiveMountPoints() throws IOException {
+        return readMountPoints(activeMountsFile, _ -> true);
+    }
+
+    /** Omits the volumes that are mounted only on request. */
+    private List<Path> readConfiguredMountPoints() throws IOException {
+        return readMountPoints(
+                configuredMountsFile,
+                fields ->
+                        fields.length < 4 || !List.of(fields[3].split(",", -1)).contains("noauto"));
+    }
+
+    private static List<Path> readMountPoints(Path file, Predicate<String[]> isSelected)
+            throws IOException {
         if (!Files.isReadable(file)) {
             return List.of();
         }
@@ -50,6 +92,7 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
                 .lines()
                 .map(line -> line.strip().split("\\s+", -1))
                 .filter(fields -> fields.length > 1 && !fields[0].startsWith("#"))
+                .filter(isSelected)
                 .map(fields -> Path.of(fields[1].replace("\\040", " ")))
                 .filter(point -> point.isAbsolute() && point.getNameCount() > 0)
                 .toList();

@@ -166,7 +166,7 @@ public final class OutputPublisher {
                 && new ListedOutput(store, outputUri, manifest.get()).areAllFilesIntact();
     }
 
-    private Optional<OutputManifest> findOwnManifest(String outputUri, long jobId)
+    public Optional<OutputManifest> findOwnManifest(String outputUri, long jobId)
             throws IOException {
         return OutputManifest.findManifest(store, outputUri)
                 .filter(manifest -> manifest.jobId().equals(HexFormat.of().toHexDigits(jobId)));

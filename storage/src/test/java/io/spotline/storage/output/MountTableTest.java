@@ -25,4 +25,16 @@ class MountTableTest {
         Files.writeString(mounts.activeMountsFile(), "server:/data " + volume);
         assertThat(mounts.findBareMountPoint(volume.resolve("output"))).isEmpty();
     }
+
+    @Test
+    void ignoresAVolumeThatIsNotMountedAtBoot(@TempDir Path directory) throws IOException {
+        MountTable mounts =
+                new MountTable(
+                        Files.writeString(
+                                directory.resolve("fstab"),
+                                "/dev/sdb " + directory + " ext4 rw,noauto"),
+                        Files.writeString(directory.resolve("mounts"), "/dev/sda /"));
+
+        assertThat(mounts.findBareMountPoint(directory.resolve("output"))).isEmpty();
+    }
 }

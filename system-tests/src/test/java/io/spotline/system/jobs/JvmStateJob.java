@@ -45,6 +45,7 @@ public final class JvmStateJob implements Job {
         LOAD_LIBRARY,
         LOAD_LIBDEFLATE,
         LIST_DRIVERS,
+        READ_WEBHOOK_URL,
         FIND_PROVIDER_IN_COMMON_POOL,
         KILL_IN_INITIALIZER,
         FILL_HEAP,
@@ -135,6 +136,9 @@ public final class JvmStateJob implements Job {
             }
             case LOAD_LIBRARY -> Libraries.loadLibrary(control.resolve("library.so"));
             case LOAD_LIBDEFLATE -> Libraries.loadLibdeflate();
+            case READ_WEBHOOK_URL -> {
+                return "url=" + System.getenv("SPOTLINE_WEBHOOK_URL");
+            }
             case LIST_DRIVERS -> {
                 return Drivers.countDrivers() + " drivers";
             }

@@ -1,0 +1,18 @@
+package io.spotline.cli.display;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spotline.protocol.JobStates;
+import io.spotline.protocol.message.JobReport;
+import org.junit.jupiter.api.Test;
+
+class JobFormatsTest {
+    @Test
+    void statesThatACompletedJobLacksABranch() {
+        JobReport.Builder report = JobReport.newBuilder().setState(JobStates.COMPLETED);
+        report.getBranchCountsBuilder().setCompletedCount(3).setFailedCount(1);
+
+        assertThat(JobFormats.formatHeadline(report.build()))
+                .contains("completed (1 branch failed)");
+    }
+}

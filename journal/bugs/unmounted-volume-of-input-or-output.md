@@ -1,0 +1,11 @@
+# unmounted_volume_of_input_or_output
+
+Found by an independent tester (a model) of the known issues. Fixed for volumes that `/etc/fstab` lists.
+
+- **Symptom:** After a boot with `nofail`, a glob omitted a volume's files, and an output was written under the bare mount point. Both jobs completed.
+- **Cause:** `MountTable.findBareMountPoint` was called only for jobs of releases before 0.4.0.
+- **Fix:** Every job stalls before its output's marker is created, until the volume is mounted. A glob is refused if a listing is at or under such a mount point, or includes it.
+  An entry with `noauto` does not count.
+- **Cost:** Two small files are read per listing pass. Directories are resolved only if a listed volume is not mounted.
+- **Limit:** Nothing tells a bare mount point outside `/etc/fstab` from an empty directory.
+- **Tests:** `MarkerCreatorTest.requiresTheConfiguredVolumeOfAJobWithoutParts`, `MountTableTest`
