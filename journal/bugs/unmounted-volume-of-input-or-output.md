@@ -6,6 +6,6 @@ Found by an independent tester (a model) of the known issues. Fixed for volumes 
 - **Cause:** `MountTable.findBareMountPoint` was called only for jobs of releases before 0.4.0.
 - **Fix:** Every job stalls before its output's marker is created, until the volume is mounted. A glob is refused if a listing is at or under such a mount point, or includes it.
   An entry with `noauto` does not count.
-- **Cost:** Two small files are read per listing pass. Directories are resolved only if a listed volume is not mounted.
+- **Cost:** Two small files are read per listing pass. Most directories are resolved only if a listed volume is not mounted.
 - **Limit:** Nothing tells a bare mount point outside `/etc/fstab` from an empty directory.
-- **Tests:** `MarkerCreatorTest.requiresTheConfiguredVolumeOfAJobWithoutParts`, `MountTableTest`
+- **Tests:** `MarkerCreatorTest.requiresTheConfiguredVolumeOfAJobWithoutParts`, `UnmountedVolumeTest`, `MountTableTest`

@@ -78,6 +78,7 @@ public final class Globs {
     private final Set<String> listedUris = ConcurrentHashMap.newKeySet();
     private final Map<String, IOException> errorsByUri = new ConcurrentHashMap<>();
     private final Set<String> listedDirectoryUris = ConcurrentHashMap.newKeySet();
+    private final Set<String> recursivePrefixUris = ConcurrentHashMap.newKeySet();
     // Read before the first listing of a local directory.
     private @Nullable List<Path> initialMountPoints;
     // The state of the current alternative.
@@ -116,7 +117,7 @@ public final class Globs {
         Globs expansion =
                 StorageUris.isS3Uri(glob)
                         ? findMatches(store, glob, plainDirectories)
-                        : findStableMatches(store, glob, plainDirectories);
+                        : findStableMatches(store, glob, plainDirectories, MountTable.SYSTEM);
         LiteralNames.checkBraces(store, glob);
         TableLogs.checkFiles(
                 store,
@@ -154,8 +155,9 @@ public final class Globs {
      * A local listing is no snapshot: it misses a directory that is renamed or unmounted meanwhile,
      * and no error tells that from a deletion. So the glob is expanded until two results agree.
      */
-    private static Globs findStableMatches(
-            ObjectStore store, String glob, PlainDirectories plainDirectories) throws IOException {
+    static Globs findStableMatches(
+            ObjectStore store, String glob, PlainDirectories plainDirectories, MountTable mounts)
+            throws IOException {
         Globs previous = findMatches(store, glob, plainDirectories);
         List<Path> initialMountPoints = previous.initialMountPoints;
         if (initialMountPoints == null) {
@@ -169,9 +171,10 @@ public final class Globs {
                     throw createInterruptionException(glob, uri);
                 }
             }
+            current.checkMountPoints(glob, initialMountPoints);
+            current.checkConfiguredVolumes(glob, mounts);
             if (current.matches.size() == previous.matches.size()
                     || expansionCount == MAX_EXPANSION_COUNT) {
-                current.checkMountPoints(glob, initialMountPoints);
                 return current;
             }
             previous = current;
@@ -189,6 +192,27 @@ public final class Globs {
                     throw createInterruptionException(glob, lostPoint.toString());
                 }
             }
+        }
+    }
+
+    private void checkConfiguredVolumes(String glob, MountTable mounts) throws IOException {
+        List<String> treePrefixes = new ArrayList<>();
+        for (String prefixUri : recursivePrefixUris) {
+            int nameIndex = prefixUri.lastIndexOf('/') + 1;
+            String directoryUri = prefixUri.substring(0, nameIndex);
+            for (String uri : List.of(directoryUri, StorageUris.resolveLinks(directoryUri))) {
+                treePrefixes.add(
+                        StorageUris.joinUri(StorageUris.getPath(uri).toString(), "")
+                                + prefixUri.substring(nameIndex));
+            }
+        }
+        Optional<Path> point =
+                mounts.findBareMountPoint(
+                        listedDirectoryUris.stream().map(StorageUris::getPath).toList(),
+                        treePrefixes);
+        if (point.isPresent()) {
+            throw new IllegalArgumentException(
+                    "glob=%s: %s".formatted(glob, mounts.describeBareMountPoint(point.get())));
         }
     }
 
@@ -442,6 +466,9 @@ public final class Globs {
             initialMountPoints = MountTable.SYSTEM.readActiveMountPoints();
         }
         listedDirectoryUris.add(directoryUri);
+        if (pattern.isRecursive()) {
+            recursivePrefixUris.add(prefix);
+        }
         ListPage page = store.listAllPages(prefix, pattern.isRecursive());
         Listing listing = new Listing(new TreeMap<>(), new TreeSet<>(page.directoryUris()));
         for (ObjectInfo object : page.objects()) {
