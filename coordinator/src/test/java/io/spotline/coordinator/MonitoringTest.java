@@ -40,6 +40,11 @@ class MonitoringTest extends SingleMemberFixture {
 
         final AtomicInteger stalledRequestCount = new AtomicInteger();
 
+        /** While set, a reply's Content-Length is not a number. */
+        volatile boolean isMalformed;
+
+        final AtomicInteger upgradeRequestCount = new AtomicInteger();
+
         private final HttpServer server;
 
         /** Restarts the coordinator with this receiver as its webhook. */
@@ -61,6 +66,12 @@ class MonitoringTest extends SingleMemberFixture {
             }
             try (exchange) {
                 int replyStatus = status;
+                if (exchange.getRequestHeaders().containsKey("Upgrade")) {
+                    upgradeRequestCount.incrementAndGet();
+                }
+                if (isMalformed) {
+                    exchange.getResponseHeaders().add("Content-Length", "2, 2");
+                }
                 JobReport.Builder job = JobReport.newBuilder();
                 JsonFormat.parser()
                         .merge(new String(exchange.getRequestBody().readAllBytes(), UTF_8), job);
@@ -109,6 +120,37 @@ class MonitoringTest extends SingleMemberFixture {
             assertThat(receiver.awaitJobIds(3)).containsExactly(first, second, third);
             assertThat(receiver.acceptedJobs).allMatch(job -> job.getState().equals("cancelled"));
         }
+    }
+
+    @Test
+    void malformedReplyEndsNoTenure() throws Exception {
+        try (Receiver receiver = new Receiver(LONG_STALL_TIME)) {
+            String waiting = group.submitJob("waiting");
+            int leaderChangeCount = group.getJob(waiting).getLeaderChangeCount();
+            receiver.isMalformed = true;
+
+            String cancelled = runCancelledJob("a");
+
+            assertThat(receiver.awaitJobIds(3)).containsOnly(cancelled);
+            assertThat(group.getJob(waiting).getLeaderChangeCount()).isEqualTo(leaderChangeCount);
+        }
+    }
+
+    @Test
+    void requestsNoProtocolUpgrade() throws Exception {
+        try (Receiver receiver = new Receiver(LONG_STALL_TIME)) {
+            runCancelledJob("a");
+            receiver.awaitJobIds(1);
+
+            assertThat(receiver.upgradeRequestCount).hasValue(0);
+        }
+    }
+
+    @Test
+    void refusesAWebhookPortOutOfRange() {
+        assertThatThrownBy(() -> new WebhookConfig("http://host:80800/secret", LONG_STALL_TIME))
+                .hasMessageContaining("80800")
+                .hasMessageNotContaining("secret");
     }
 
     @Test

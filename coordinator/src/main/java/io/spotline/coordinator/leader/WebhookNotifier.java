@@ -64,7 +64,7 @@ final class WebhookNotifier {
     private void runEndNotifications() throws IOException, InterruptedException {
         MetadataState state = leader.getState();
         long scannedSequence = state.findNotifiedSequence().orElseThrow();
-        try (HttpClient client = HttpClient.newHttpClient()) {
+        try (HttpClient client = createClient()) {
             while (true) {
                 for (StateRecord committed : state.getRecordsAfter(scannedSequence)) {
                     MetadataRecord record = committed.getRecord();
@@ -87,7 +87,7 @@ final class WebhookNotifier {
     private void runStallNotifications() throws IOException, InterruptedException {
         Map<String, Long> startNanosByJobId = new HashMap<>();
         Set<String> reportedJobIds = new HashSet<>();
-        try (HttpClient client = HttpClient.newHttpClient()) {
+        try (HttpClient client = createClient()) {
             while (true) {
                 Thread.sleep(config.stallTime().dividedBy(SAMPLES_PER_STALL_TIME));
                 List<JobReport> stalledJobs =
@@ -114,6 +114,11 @@ final class WebhookNotifier {
                 }
             }
         }
+    }
+
+    /** Some servers drop the body of a request that asks for an upgrade to HTTP/2. */
+    private static HttpClient createClient() {
+        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     }
 
     private void deliverEnd(HttpClient client, JobReport job, long endMicros)
@@ -160,7 +165,8 @@ final class WebhookNotifier {
             }
             problem = "HTTP status " + reply.statusCode();
             isFinal = FINAL_ERROR_STATUSES.contains(reply.statusCode());
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
+            // The client throws unchecked exceptions for some malformed replies.
             problem = e.toString();
         }
         LOG.warn(

@@ -11,6 +11,7 @@ import java.time.Duration;
  */
 public record WebhookConfig(String url, Duration stallTime) {
     public static final Duration DEFAULT_STALL_TIME = Duration.ofMinutes(5);
+    private static final int MAX_PORT = 65_535;
 
     public WebhookConfig {
         try {
@@ -18,6 +19,11 @@ public record WebhookConfig(String url, Duration stallTime) {
         } catch (IllegalArgumentException _) {
             throw new IllegalArgumentException(
                     "the webhook's URL must have the form https://HOST/PATH or http://HOST/PATH");
+        }
+        int port = URI.create(url).getPort();
+        if (port > MAX_PORT) {
+            throw new IllegalArgumentException(
+                    "the webhook's port=%d exceeds %d".formatted(port, MAX_PORT));
         }
         if (stallTime.compareTo(Duration.ofSeconds(1)) < 0) {
             throw new IllegalArgumentException(
