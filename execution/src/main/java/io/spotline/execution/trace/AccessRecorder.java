@@ -198,13 +198,13 @@ final class AccessRecorder {
         }
         boolean isBytecode =
                 PythonBytecode.isCachePath(file) && !file.endsWith(PythonBytecode.DIRECTORY_NAME);
-        if (isBytecode && isReplacedBySource(pid, file)) {
-            recordDigest(DEPENDENCY_KIND_BYTECODE, file);
+        FileStatus sourceStatus = isBytecode ? findExaminedSource(pid, file) : null;
+        if (sourceStatus != null) {
             recordRead(pid, PythonBytecode.getSourcePath(file));
+        }
+        if (sourceStatus != null && !PythonBytecode.canBeOutdated(file, sourceStatus)) {
+            recordDigest(DEPENDENCY_KIND_BYTECODE, file);
         } else if (isBytecode || scope.isExternal(file)) {
-            if (isBytecode) {
-                timeUses.addRead(pid, PythonBytecode.getSourcePath(file));
-            }
             timeUses.addRead(pid, file);
             recordEntry(file);
             FileStatus status = readStatus(file);
@@ -222,12 +222,9 @@ final class AccessRecorder {
     }
 
     /** An import compares a cache entry with its source, but a direct execution does not. */
-    private boolean isReplacedBySource(int pid, Path entry) throws IOException {
-        FileStatus sourceStatus =
-                statusesByExaminedFile.get(
-                        resolvePath(
-                                pid, PythonBytecode.getSourcePath(entry), /* followsLink= */ true));
-        return sourceStatus != null && !PythonBytecode.canBeOutdated(entry, sourceStatus);
+    private @Nullable FileStatus findExaminedSource(int pid, Path entry) throws IOException {
+        return statusesByExaminedFile.get(
+                resolvePath(pid, PythonBytecode.getSourcePath(entry), /* followsLink= */ true));
     }
 
     /** For a file that is opened for reading, and created if it is absent. */

@@ -3,7 +3,9 @@ package io.spotline.execution.trace;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.spotline.execution.external.FileStatus;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -31,6 +33,13 @@ final class TimeUses {
     /** These examine the files that they read, but the times affect at most a warning. */
     private static final Set<String> TIME_INDEPENDENT_NAMES =
             Set.of("sort", "bwa", "samtools", "bcftools", "tabix");
+
+    /** These examine their script, whose name need not match {@link #SOFTWARE_PATH}. */
+    private static final Pattern INTERPRETER_NAME =
+            Pattern.compile("(ba|da)?sh|perl|python[\\d.]*");
+
+    /** It examines a path only to find whether that is a directory already. */
+    private static final String MKDIR_PROGRAM_NAME = "mkdir";
 
     /** These copy the time of an open file into their output, unless they decompress it. */
     private static final Set<String> COMPRESSOR_NAMES = Set.of("gzip", "pigz");
@@ -70,13 +79,26 @@ final class TimeUses {
         return SOFTWARE_PATH.matcher(path.toString()).matches();
     }
 
+    private static boolean hasShebang(Path file) throws IOException {
+        if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+            return false;
+        }
+        try (InputStream input = new FileInputStream(file.toFile())) {
+            return input.read() == '#' && input.read() == '!';
+        }
+    }
+
     void addExamination(int threadId, Path file) throws IOException {
-        getProgram(threadId).examinedFiles.add(file);
+        Program program = getProgram(threadId);
+        if (!program.name.equals(MKDIR_PROGRAM_NAME)) {
+            program.examinedFiles.add(file);
+        }
     }
 
     void addRead(int threadId, Path file) throws IOException {
         Program program = getProgram(threadId);
-        if (isSoftware(file)) {
+        if (isSoftware(file)
+                || (INTERPRETER_NAME.matcher(program.name).matches() && hasShebang(file))) {
             program.loadedFiles.add(file);
             addSoftwareDirectories(file);
         } else if (TIME_INDEPENDENT_NAMES.contains(program.name)) {

@@ -97,6 +97,7 @@ class CommandObserverTest {
                 "find ~/data -name '*_?.txt' -newermt 2001-01-01 | xargs cat -> touch -d 2000-01-01 data/panel_1.txt",
                 "test ~/data/panel_2.txt -ot ~/data/current || exec cat ~/data/panel_?.txt -> touch -d tomorrow data/current",
                 "python3 -c 'import glob, os; print(open(max(glob.glob(os.environ[\"ROOT\"] + \"/data/p*\"), key=os.path.getmtime)).read(), [open(f).read() for f in sorted(glob.glob(os.environ[\"ROOT\"] + \"/data/p*\"))])' -> touch -d tomorrow data/panel_1.txt",
+                "tar -C ~/bin -c interpreter | md5sum -> touch -d yesterday bin/interpreter",
                 "tar -C ~/data -c panel_1.txt | md5sum -> touch -d yesterday data/current",
                 "cp -p ~/data/current copy; stat -c %Y copy -> touch -d yesterday data/current",
                 "gzip -c ~/data/current | md5sum -> touch -d yesterday data/current",
@@ -165,6 +166,18 @@ class CommandObserverTest {
         checkChangeIsNoticed(
                 "python3 -B -c 'import lab; print(lab.model.DEPTH)'",
                 "rm -r python/lab/__pycache__");
+    }
+
+    /** The order of an archive's entries can have the same effect as chmod. */
+    @Test
+    void noticesAnEditOfASourceWhoseStatusIsNewerThanItsBytecode() throws Exception {
+        scripts.changeFiles(
+                "python3 -m compileall -q --invalidation-mode timestamp python"
+                        + "; chmod a+r python/lab/model.py");
+
+        checkChangeIsNoticed(
+                "python3 -B -c 'import lab; print(lab.model.DEPTH)'",
+                "echo DEPTH = 200 >python/lab/model.py");
     }
 
     @ParameterizedTest
@@ -248,6 +261,8 @@ class CommandObserverTest {
                 "diff <(cat ~/data/current) /dev/stdin; head -c1 /dev/urandom /proc/meminfo; nproc",
                 "yes | head -1; timeout 0.05 sh -c 'while :; do cat ~/data/current; done' >/dev/null; :",
                 "ls -R ~/perl; tool; wrapper; perl -MLab -e 1",
+                "mkdir -p ~/config",
+                "bash ~/bin/interpreter",
                 "python3 -c 'import lab, multiprocessing, tempfile; tempfile.TemporaryFile(); multiprocessing.Pool(2).map(abs, [1])'"
             })
     void staysValidOnANewWorker(String script) throws Exception {
