@@ -480,13 +480,15 @@ public final class JvmAllocator {
         }
     }
 
+    /** The check of a reused command's dependencies needs a worker that could run it. */
     private static Stream<StageRun> streamActiveCommands(List<JobRun> jobs) {
         return jobs.stream()
                 .flatMap(job -> job.heavyStages.stream())
                 .filter(
                         stage ->
                                 !stage.lineage.runnableRanks.isEmpty()
-                                        || !stage.attempts.isEmpty());
+                                        || !stage.attempts.isEmpty()
+                                        || stage.job.reuse.unconfirmedStages.contains(stage));
     }
 
     private static boolean canHoldCommand(WorkerState worker, Group group) {

@@ -12,8 +12,10 @@ import io.spotline.protocol.message.StageResult;
 import io.spotline.protocol.message.StageReuse;
 import io.spotline.protocol.message.StoredFiles;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** What a job takes over from the job that it resumes, and from its cache. */
@@ -42,6 +44,9 @@ public final class JobReuse {
 
     /** Not empty while a check of dependencies waits for further workers. */
     public String stallReason = "";
+
+    /** The stages and template stages whose dependencies a running check has yet to confirm. */
+    public final Set<StageRun> unconfirmedStages = new LinkedHashSet<>();
 
     /** Whether the commit must wait, because no {@code reuse_checked} record has been proposed. */
     public boolean isUnchecked;

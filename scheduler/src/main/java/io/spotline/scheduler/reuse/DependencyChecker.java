@@ -91,6 +91,7 @@ final class DependencyChecker {
 
     void advanceChecks(JobRun job) {
         job.reuse.stallReason = "";
+        job.reuse.unconfirmedStages.clear();
         if (job.isEnding) {
             return;
         }
@@ -123,6 +124,7 @@ final class DependencyChecker {
                                         new UnconfirmedDependencies(
                                                 job.id, scatterIndex, listGroups.get()),
                                         outbox.getNowMicros()));
+        check.dependencies.streamStages().forEach(job.reuse.unconfirmedStages::add);
         if (!check.isProposed && (check.dependencies.isEmpty() || !awaitsWorkers(job, check))) {
             check.isProposed = true;
             outbox.proposeRecord(

@@ -3,6 +3,7 @@ package io.spotline.scheduler.reuse;
 import io.spotline.protocol.message.DependencyChanges;
 import io.spotline.protocol.message.DependencyCheck;
 import io.spotline.scheduler.model.DependencyGroup;
+import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +42,10 @@ final class UnconfirmedDependencies {
     /** Returns whether some worker has reported a difference for each unconfirmed dependency. */
     boolean hasAllReplies() {
         return differencesByIndex.size() == groupsByIndex.size();
+    }
+
+    Stream<StageRun> streamStages() {
+        return groups.stream().flatMap(group -> group.stages().stream());
     }
 
     /** Returns the number of groups that {@code worker} may confirm. */

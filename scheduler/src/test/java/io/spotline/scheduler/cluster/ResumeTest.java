@@ -9,6 +9,7 @@ import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.JobFiles;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.JvmRequest;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.OutputKind;
@@ -189,6 +190,21 @@ class ResumeTest {
         assertThat(countChecks(1) + countChecks(2)).isZero();
         assertThat(cluster.createReport().getStages(0).getReuseDescription())
                 .isEqualTo("the tool has changed");
+    }
+
+    @Test
+    void dedicatesTheJvmOfAWorkerThatCouldCheckTheStage() {
+        startJobWithDependencies(8);
+        cluster.addWorker(3, 8);
+
+        cluster.reportEvent(
+                3,
+                WorkerEvent.newBuilder().setJvmRequest(JvmRequest.newBuilder().setJobId(JOB_ID)));
+        cluster.advanceTime(1_000_000);
+
+        assertThat(cluster.messagesByWorkerId.get(3L))
+                .extracting(LeaderMessage::getNextJvmOwnerJobId)
+                .contains(JOB_ID);
     }
 
     @Test
