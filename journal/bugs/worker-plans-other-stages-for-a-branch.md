@@ -5,5 +5,6 @@ Found by an independent tester (a model) of combined features, without a fault. 
 
 - **Cause:** A template omits the inputs from later templates, so none kept its `CONDITION`. The worker took a graph without a conditional stage for one of release 0.1.0,
   planned no stages for a partitioned lookup, and indexed that shorter list.
-- **Fix:** A graph with a scatter always has conditional stages. Each task also compares its stage's operators with the template's, and a difference fails it without blaming the sample.
+- **Fix:** A graph with a scatter always has conditional stages. Each task also compares the number of stages, and its own stage's structure, with the leader's. A difference fails it without blaming the sample.
+- **Wrong guess:** The first check compared the operators' names. Those have call sites, which for `pipeline::range` are in the engine and differ on a worker; `TokensIT` showed it.
 - **Tests:** `BranchStagesTest.workerPlansALookupWhoseConditionNoTemplateShows` and `workerRunsNoOtherStageThanTheLeaderHasLeased`.

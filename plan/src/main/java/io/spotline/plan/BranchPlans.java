@@ -148,6 +148,7 @@ public final class BranchPlans {
                         .setName(branch.getName())
                         .setDigests(branch.getDigests())
                         .setShapeStageIndex(shapeStageIndex)
+                        .setStageCount(getShape(branchIndex).getStagesCount())
                         .setTemplateIndex(stage.getTemplateIndex());
         if (stage.hasSourceIndex()) {
             task.setSource(branch.getSources(stage.getSourceIndex()).toBuilder().clearTasks());

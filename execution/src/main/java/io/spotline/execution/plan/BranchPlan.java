@@ -35,19 +35,26 @@ record BranchPlan(
     }
 
     /**
-     * Throws {@link IllegalArgumentException} unless the stage of {@code task} is {@code template}.
+     * Throws {@link IllegalArgumentException} unless the stage of {@code task} has the structure of
+     * {@code template}. The names of its operators can differ, because they include call sites.
      */
     void checkStage(BranchTask task, Stage template) {
         int index = task.getShapeStageIndex();
-        List<String> names =
-                index < stages.size()
-                        ? stages.get(index).stage().getOperatorNamesList()
-                        : List.of();
-        if (!names.equals(template.getOperatorNamesList())) {
+        Stage stage =
+                index < stages.size() ? stages.get(index).stage() : Stage.getDefaultInstance();
+        if (stage.getOperatorNamesCount() != template.getOperatorNamesCount()
+                || stage.getOutputKind() != template.getOutputKind()
+                || stage.getLookupStep() != template.getLookupStep()
+                || stages.size() != task.getStageCount()) {
             throw new IllegalArgumentException(
-                    "Stage %d of the branch \"%s\" has the operators %s on a worker, but %s at submission"
+                    "The branch \"%s\" has %d stages with the operators %s at index %d on a worker, but %d with %s at submission"
                             .formatted(
-                                    index, task.getName(), names, template.getOperatorNamesList()));
+                                    task.getName(),
+                                    stages.size(),
+                                    stage.getOperatorNamesList(),
+                                    index,
+                                    task.getStageCount(),
+                                    template.getOperatorNamesList()));
         }
     }
 

@@ -64,6 +64,15 @@ class BranchStagesTest {
         }
     }
 
+    /** The call site of its operator is in the engine, and differs on a worker. */
+    public static final class MethodReferenceJob implements Job {
+        @Override
+        public void define(Pipeline pipeline) {
+            pipeline.scatter(List.of(2L), String::valueOf, Long.class, pipeline::range)
+                    .writeTsv("numbers");
+        }
+    }
+
     @BeforeEach
     void createJar(@TempDir Path directory) throws Exception {
         jar = JobJars.createJar(directory, BranchStagesTest.class);
@@ -96,6 +105,13 @@ class BranchStagesTest {
 
         assertThatThrownBy(() -> runOnWorker(start.build()))
                 .hasMessageContainingAll("branch \"S1\"", "another operator");
+    }
+
+    @Test
+    void workerAcceptsOtherNamesOfTheOperators() throws Exception {
+        JobStart start = JobJars.createJobStart(jar, MethodReferenceJob.class, Map.of());
+
+        assertThat(runOnWorker(start).getLines("numbers")).containsExactly("0", "1");
     }
 
     @Test
