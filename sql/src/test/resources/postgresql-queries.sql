@@ -60,6 +60,8 @@ SELECT CASE WHEN i <> 0 THEN (SELECT sum(u.id / t.i) FROM t u WHERE u.i = t.i) E
 SELECT CASE WHEN i = 0 THEN 0 WHEN p THEN (SELECT max(u.id / u.i) FROM t u WHERE u.id = t.id) ELSE (SELECT 7 / t.i) END FROM t
 SELECT CASE WHEN i = 0 THEN false ELSE EXISTS (SELECT 1 FROM t u WHERE u.id / t.i > 0) END FROM t
 SELECT CASE WHEN i <> 0 THEN 0 IN (SELECT u.id / t.i FROM t u) END FROM t
+SELECT id FROM t WHERE i = 0 OR (SELECT sum(u.id / t.i) FROM t u) > 1
+SELECT p OR i = 0 OR EXISTS (SELECT 1 FROM t u WHERE u.id / t.i > 0) FROM t
 SELECT coalesce(nullif(i, 7), (SELECT max(u.id / t.i) FROM t u)) FROM t
 SELECT CASE WHEN EXISTS (SELECT 1 FROM t u WHERE u.id = abs(t.i)) THEN (SELECT max(u.id / t.i) FROM t u) END FROM t
 SELECT CASE WHEN count(*) > 1 THEN (SELECT max(u.id / t.i) FROM t u) END, CASE WHEN i = 7 THEN sum((SELECT max(9 / u.id) FROM t u WHERE u.id = t.id)) END FROM t GROUP BY i

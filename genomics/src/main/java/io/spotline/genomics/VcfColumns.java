@@ -65,11 +65,8 @@ record VcfColumns(List<String> columns, ReferenceSequences references) {
         return columns.subList(Math.min(FIRST_SAMPLE_INDEX, columns.size()), columns.size());
     }
 
-    /**
-     * Throws unless samples and contigs agree with {@code expected}, the header of {@code
-     * firstFile}.
-     */
-    void checkCompatibility(VcfColumns expected, FileSplit firstFile) {
+    /** Throws unless the samples agree with {@code expected}, the header of {@code firstFile}. */
+    void checkSameSamples(VcfColumns expected, FileSplit firstFile) {
         List<String> samples = getSamples(columns);
         List<String> expectedSamples = getSamples(expected.columns);
         if (!samples.equals(expectedSamples)) {
@@ -82,7 +79,6 @@ record VcfColumns(List<String> columns, ReferenceSequences references) {
                                     describeSample(expectedSamples, index),
                                     firstFile.describeFile()));
         }
-        references.checkSameAssembly(expected.references, firstFile, "VcfFormat");
     }
 
     private static String describeSample(List<String> samples, int index) {

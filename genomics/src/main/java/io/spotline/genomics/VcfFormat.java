@@ -20,19 +20,26 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
     private static final HeaderReader<VcfColumns> HEADER_READER = VcfColumns::readColumns;
 
     private final boolean comparesHeaders;
+    private final boolean comparesSamples;
 
     public VcfFormat() {
-        this(true);
+        this(/* comparesHeaders= */ true, /* comparesSamples= */ true);
     }
 
-    private VcfFormat(boolean comparesHeaders) {
+    private VcfFormat(boolean comparesHeaders, boolean comparesSamples) {
         super(VcfRecord.class, Integer.MAX_VALUE);
         this.comparesHeaders = comparesHeaders;
+        this.comparesSamples = comparesSamples;
     }
 
     /** Returns a format that accepts files with different samples or references. */
     public VcfFormat allowDifferentHeaders() {
-        return new VcfFormat(false);
+        return new VcfFormat(/* comparesHeaders= */ false, /* comparesSamples= */ false);
+    }
+
+    /** Returns a format that accepts files with different samples, but of only one reference. */
+    public VcfFormat allowDifferentSamples() {
+        return new VcfFormat(comparesHeaders, /* comparesSamples= */ false);
     }
 
     /**
@@ -93,8 +100,12 @@ public final class VcfFormat extends TabularFormat<VcfRecord> implements HeaderF
         }
         Optional<FileSplit> firstFile = split.findFirstFile();
         if (comparesHeaders && split.isFirst() && firstFile.isPresent()) {
-            header.checkCompatibility(
-                    HEADER_READER.readFirstHeader(firstFile.get()), firstFile.get());
+            VcfColumns expected = HEADER_READER.readFirstHeader(firstFile.get());
+            if (comparesSamples) {
+                header.checkSameSamples(expected, firstFile.get());
+            }
+            header.references()
+                    .checkSameAssembly(expected.references(), firstFile.get(), "VcfFormat");
         }
         int columnCount = header.columns().size();
         HeaderDefinitions definitions =

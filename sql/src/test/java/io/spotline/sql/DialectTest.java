@@ -285,6 +285,17 @@ class DialectTest {
     }
 
     @Test
+    @ExpectedToFail("A view's star is expanded at each reference, not at the view's creation.")
+    void keepsTheColumnsOfAViewWhoseInputGainsAColumn() throws Exception {
+        assertThat(
+                        checker.queryLines(
+                                """
+                                CREATE VIEW a AS SELECT 1 AS x; CREATE VIEW b AS SELECT * FROM a;
+                                CREATE OR REPLACE VIEW a AS SELECT 2 AS x, 3 AS y; SELECT * FROM b"""))
+                .containsExactly("[2]");
+    }
+
+    @Test
     void acceptsLongLists() throws Exception {
         String values =
                 IntStream.range(0, 10_000)

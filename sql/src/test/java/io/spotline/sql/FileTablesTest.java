@@ -40,7 +40,12 @@ class FileTablesTest extends CheckerFixture {
     void keepsAmbiguousNumbersAsText() throws Exception {
         Files.writeString(directory.resolve("a.csv"), "depth;ratio;id\n1.200;0,5;2310009E13\n");
 
-        assertThat(checker.queryLines("SELECT * FROM read_csv('ROOT/a.csv', header => true)"))
+        String query = "SELECT %s FROM read_csv('ROOT/a.csv', header => true%s)";
+        assertThat(checker.queryLines(query.formatted("depth, id", "")))
+                .containsExactly("[\"1.200\",\"2310009E13\"]");
+        assertThatThrownBy(() -> checker.queryLines(query.formatted("ratio", "")))
+                .hasMessageContaining("0,5 has a decimal comma");
+        assertThat(checker.queryLines(query.formatted("*", ", all_varchar => true")))
                 .containsExactly("[\"1.200\",\"0,5\",\"2310009E13\"]");
     }
 

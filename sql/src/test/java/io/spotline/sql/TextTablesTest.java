@@ -3,9 +3,17 @@ package io.spotline.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.spotline.api.TsvOptions;
+import io.spotline.format.source.SourceReader;
+import io.spotline.format.source.TsvFormat;
+import io.spotline.protocol.message.PinnedFile;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,7 +57,7 @@ class TextTablesTest extends CheckerFixture {
     void failsForALateCsvValueOfAnotherType(String usualValue, String lateValue) throws Exception {
         writeCsvFiles("id,field\n1," + usualValue, "id,field\n2," + lateValue);
         assertThatThrownBy(() -> queryCsv("field", ""))
-                .hasMessageContainingAll(lateValue, "\"field\"", "8.csv");
+                .hasMessageContainingAll(lateValue, "\"field\"", "8.csv: line 2: ");
     }
 
     @ParameterizedTest
@@ -94,6 +102,92 @@ class TextTablesTest extends CheckerFixture {
                 .containsExactly("[10]");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    "1","9"\\n"2","NA" | ''                | has numbers and a quoted NA; add all_varchar
+                    "1","9"\\n"2","NA" | , nullstr => 'NA' | has numbers and a quoted NA; add all_varchar
+                    1,9\\n2,.\\n3,NA   | , nullstr => 'NA' | has numbers and .; add all_varchar
+                    1, 9\\n2, NA       | ''                | add nullstr => ' NA'
+                    """)
+    void givesApplicableAdviceForANullMarker(String rows, String options, String advice)
+            throws Exception {
+        Files.writeString(directory.resolve("a.csv"), "id,x\n" + rows.replace("\\n", "\n"));
+        assertThatThrownBy(
+                        () ->
+                                checker.queryLines(
+                                        "SELECT max(x) FROM read_csv('ROOT/a.csv'%s)"
+                                                .formatted(options)))
+                .hasMessageContaining(advice);
+    }
+
+    @Test
+    void failsForALateNumberInACsvColumnOfNullMarkers() throws Exception {
+        writeCsvFiles("id,x,note\n1,NA,.\n", "id,x,note\n2,9,a\n3,10,.\n");
+        assertThat(queryCsv("min(note), max(note)", "")).containsExactly("[\".\",\"a\"]");
+        assertThatThrownBy(() -> queryCsv("max(x)", ""))
+                .hasMessageContainingAll("'9'", "all_varchar");
+    }
+
+    @Test
+    void refusesToReadNumbersWithDecimalCommas() throws Exception {
+        Files.writeString(directory.resolve("a.csv"), "id;x;note\n1;9,5;1,2\n2;10;a\n");
+        assertThat(queryCsv("max(id), min(note)", "")).containsExactly("[2,\"1,2\"]");
+        assertThatThrownBy(() -> queryCsv("max(x)", ""))
+                .hasMessageContainingAll("9,5", "decimal comma");
+        assertThat(
+                        checker.queryLines(
+                                "SELECT max(replace(x, ',', '.')::DOUBLE) FROM read_csv('ROOT/a.csv', all_varchar => true)"))
+                .containsExactly("[10]");
+    }
+
+    @Test
+    void keepsThePlusSignOfTelephoneNumbers() throws Exception {
+        Files.writeString(directory.resolve("a.csv"), "phone,x\n+15555550100,+15555550100\n,-7\n");
+        assertThat(queryCsv("*", ""))
+                .containsExactly("[\"+15555550100\",15555550100]", "[null,-7]");
+    }
+
+    record Cell(long id, @Nullable String text) {}
+
+    /** Marks the part as committed, as a cluster's manifest does. */
+    private List<Cell> readCopiedTsv(String value, boolean hasHeader) throws Exception {
+        Path output = Files.createTempDirectory(directory, "copy");
+        checker.runScript(
+                checker.compileScript(
+                        "COPY (SELECT 1 AS id, $value AS text) TO 'a' (FORMAT tsv, HEADER %s)"
+                                .formatted(hasHeader),
+                        Map.of("value", value)),
+                QueryChecker.DEFAULT_OPTIONS,
+                output);
+        List<Cell> cells = new ArrayList<>();
+        Path part = output.resolve("a/part-00000.tsv");
+        SourceReader.readPinnedFiles(
+                List.of(
+                        PinnedFile.newBuilder()
+                                .setUri(part.toUri().toString())
+                                .setContent(ByteString.copyFrom(Files.readAllBytes(part)))
+                                .setIsCommitted(true)
+                                .build()),
+                hasHeader
+                        ? TsvFormat.createHeaderFormat(Cell.class, TsvOptions.DEFAULT)
+                        : new TsvFormat<>(Cell.class, TsvOptions.DEFAULT),
+                cells::add);
+        return cells;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesTheQuotesOfCopyInTheTsvReaders(boolean hasHeader) throws Exception {
+        assertThat(readCopiedTsv("a, b", hasHeader)).containsExactly(new Cell(1, "a, b"));
+        for (String value : List.of("", "II\"I", "a\nb")) {
+            assertThatThrownBy(() -> readCopiedTsv(value, hasHeader))
+                    .hasMessageContainingAll("quotes", "readCsv");
+        }
+    }
+
     @Test
     void readsALateBlankCsvValueAsNull() throws Exception {
         writeCsvFiles("id,x\n1,5", "\uFEFF\nx,id\n\"\",2\n\t,3");
@@ -131,6 +225,20 @@ class TextTablesTest extends CheckerFixture {
         writeVcf("d", "##contig=<ID=chr1,length=248956422>", ".");
         assertThatThrownBy(() -> checker.queryLines(query))
                 .hasMessageContainingAll("contig chr1 has length 248956422", "b.vcf", "d.vcf");
+    }
+
+    @Test
+    void comparesTheLaterHeadersOfVcfFilesWithDifferentSamples() throws Exception {
+        writeVcf("a", "##contig=<ID=chr1,length=100>", ".");
+        writeVcf("b", "##contig=<ID=chr1,length=100>", ".");
+        Path file = directory.resolve("b.vcf");
+        String content = Files.readString(file);
+        String query = "SELECT count(*) FROM read_vcf('ROOT/*.vcf')";
+        Files.writeString(file, content + content);
+        assertThat(checker.queryLines(query)).containsExactly("[3]");
+        Files.writeString(file, content + content.replace("100", "200"));
+        assertThatThrownBy(() -> checker.queryLines(query))
+                .hasMessageContainingAll("b.vcf", "contig chr1 has length 200");
     }
 
     private List<String> queryVcfField(String first, String firstInfo, String second, String info)

@@ -222,7 +222,15 @@ public final class CsvFormat<T> implements InputFormat<T> {
                 split.rejectRecord(rawRow, cause);
                 continue;
             }
-            output.emit(record);
+            try {
+                output.emit(record);
+            } catch (MalformedRecordException cause) {
+                // A format that wraps this one has no access to the row's position.
+                MalformedRecordException located =
+                        rows.createRowException(String.valueOf(cause.getMessage()));
+                located.setStackTrace(cause.getStackTrace());
+                throw located;
+            }
         }
     }
 }

@@ -79,10 +79,13 @@ public final class TsvFormat<T> implements InputFormat<T> {
             boolean skipsEmptyRows = hasHeader && options.nullMarker().isEmpty() && !isDescribed;
             boolean keepsBlankLines =
                     columnNames.size() == 1 && written.isValue(0, /* isEmpty= */ true);
+            boolean mayHaveCsvQuotes = WrittenColumns.mayHaveCsvQuotes(split, options);
             boolean hasLiteralQuotes =
                     options.hasLiteralQuotes()
                             || isDescribed
-                            || (!hasHeader && WrittenColumns.isCommitted(split));
+                            || (!hasHeader
+                                    && !mayHaveCsvQuotes
+                                    && WrittenColumns.isCommitted(split));
             IntegerRowFactory<T> integerRows = parser.getIntegerRowFactory();
             long[] integers = new long[columnNames.size()];
             while (true) {
@@ -112,7 +115,7 @@ public final class TsvFormat<T> implements InputFormat<T> {
                                                 lines.startsWith('#') ? COMMENT_ADVICE : ""));
                     }
                     if (!hasLiteralQuotes) {
-                        rejectQuotedFields(fields, fieldIndexes);
+                        rejectQuotedFields(fields, fieldIndexes, mayHaveCsvQuotes);
                     }
                     record = parser.parseRow(fields, fieldIndexes);
                 } catch (MalformedRecordException cause) {
@@ -166,12 +169,15 @@ public final class TsvFormat<T> implements InputFormat<T> {
         return false;
     }
 
-    private static void rejectQuotedFields(TabFields fields, int[] fieldIndexes) {
+    /** With {@code rejectsAnyLeadingQuote}, also the start of a quoted value of several lines. */
+    private static void rejectQuotedFields(
+            TabFields fields, int[] fieldIndexes, boolean rejectsAnyLeadingQuote) {
         for (int index : fieldIndexes) {
-            if (fields.startsWith(index, (byte) '"') && isQuotedCell(fields.decodeString(index))) {
+            if (fields.startsWith(index, (byte) '"')
+                    && (rejectsAnyLeadingQuote || isQuotedCell(fields.decodeString(index)))) {
                 throw fields.createException(
                         index,
-                        "a value without a spreadsheet's quotes; to remove them, use readCsv or"
+                        "a value without the quotes of a spreadsheet or of COPY; to remove them, use readCsv or"
                                 + " loadCsv with the separator '\\t', and to keep them, pass"
                                 + " TsvOptions.DEFAULT.withLiteralQuotes()");
             }

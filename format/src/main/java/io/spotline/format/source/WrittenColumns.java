@@ -10,12 +10,15 @@ import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * The fields of a TSV file that are values although they resemble null, according to the manifest
  * of the job that wrote it. Only a component of a text type receives such a value.
  */
 final class WrittenColumns {
+    private static final Pattern TSV_PART_NAME = Pattern.compile("/part-\\d+\\.tsv(\\.\\w+)?$");
+
     private final BitSet emptyValueFields = new BitSet();
     private final BitSet periodValueFields = new BitSet();
     private final BitSet ambiguousFields = new BitSet();
@@ -50,6 +53,17 @@ final class WrittenColumns {
 
     static boolean isCommitted(FileSplit split) {
         return getObject(split).getIsCommitted();
+    }
+
+    /**
+     * Returns whether a field's leading quote can be that of SQL's COPY. The manifest describes an
+     * output of {@code writeTsv} with such a value, unless it has a null marker.
+     */
+    static boolean mayHaveCsvQuotes(FileSplit split, TsvOptions options) {
+        return isCommitted(split)
+                && !isDescribed(split)
+                && options.nullMarker().orElse("").isEmpty()
+                && TSV_PART_NAME.matcher(split.getFileUri()).find();
     }
 
     /**

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
@@ -62,6 +63,9 @@ record ExpressionBinder(
         @Nullable List<SqlNode> windows,
         List<Field> aliases,
         List<Expression> guards) {
+    // Each subquery gets a copy of the guarding terms of OR, which can have thousands.
+    private static final int MAX_GUARD_TERM_COUNT = 8;
+
     ExpressionBinder(Context context, Scope scope, QueryBlock block) {
         this(context, scope, block, null, null, List.of(), List.of());
     }
@@ -87,6 +91,11 @@ record ExpressionBinder(
                 windows,
                 aliases,
                 Plan.concatLists(guards, List.of(condition)));
+    }
+
+    /** Returns the binder of what is evaluated only if {@code condition} is false or null. */
+    private ExpressionBinder addGuardAgainst(Expression condition) {
+        return addGuard(Operation.createNot(Operation.createCoalesce(condition, Literal.FALSE)));
     }
 
     /** Joins the guards by CASE, which keeps the order of their evaluation. */
@@ -150,7 +159,7 @@ record ExpressionBinder(
             return node == null ? Literal.TRUE : bindCondition(node);
         }
         return switch (call.getKind()) {
-            case AND, OR -> replaceKey(bindJunction(call, this::bindFilter));
+            case AND, OR -> replaceKey(bindJunction(call, ExpressionBinder::bindFilter));
             case IN, SOME ->
                     replaceKey(
                             context.bindAt(
@@ -286,7 +295,7 @@ record ExpressionBinder(
         List<SqlNode> operands = call.getOperandList();
         String name = getFunctionName(call);
         return switch (call.getKind()) {
-            case AND, OR -> bindJunction(call, this::bindCondition);
+            case AND, OR -> bindJunction(call, ExpressionBinder::bindCondition);
             case NOT -> Operation.createNot(bindCondition(call.operand(0)));
             case IS_NULL, IS_NOT_NULL ->
                     negateIf(
@@ -397,8 +406,8 @@ record ExpressionBinder(
     }
 
     /** Walks a chain of thousands of terms without recursion. */
-    private static Expression bindJunction(
-            SqlCall junction, Function<SqlNode, Expression> bindTerm) {
+    private Expression bindJunction(
+            SqlCall junction, BiFunction<ExpressionBinder, SqlNode, Expression> bindTerm) {
         List<SqlNode> terms = new ArrayList<>();
         SqlNode first = junction;
         while (first.getKind() == junction.getKind()) {
@@ -406,7 +415,15 @@ record ExpressionBinder(
             first = ((SqlCall) first).operand(0);
         }
         terms.add(first);
-        List<Expression> conditions = terms.reversed().stream().map(bindTerm).toList();
+        List<Expression> conditions = new ArrayList<>();
+        ExpressionBinder remaining = this;
+        for (SqlNode term : terms.reversed()) {
+            Expression condition = bindTerm.apply(remaining, term);
+            conditions.add(condition);
+            if (junction.getKind() == SqlKind.OR && conditions.size() <= MAX_GUARD_TERM_COUNT) {
+                remaining = remaining.addGuardAgainst(condition);
+            }
+        }
         return junction.getKind() == SqlKind.AND
                 ? Operation.createAnd(conditions)
                 : Operation.createOr(conditions);
@@ -452,10 +469,7 @@ record ExpressionBinder(
                             .addGuard(condition)
                             .bindExpression(node.getThenOperands().get(conditions.size())));
             conditions.add(condition);
-            remaining =
-                    remaining.addGuard(
-                            Operation.createNot(
-                                    Operation.createCoalesce(condition, Literal.FALSE)));
+            remaining = remaining.addGuardAgainst(condition);
         }
         values.add(remaining.bindExpression(requireNonNull(node.getElseOperand())));
         List<Expression> operands = new ArrayList<>();

@@ -102,12 +102,8 @@ public final class SequencingFiles {
     }
 
     public static Dataset<Variant> readVcf(
-            Pipeline pipeline,
-            String glob,
-            @Nullable Regions regions,
-            boolean hasDifferentSamples) {
-        VcfFormat format =
-                hasDifferentSamples ? new VcfFormat().allowDifferentHeaders() : new VcfFormat();
+            Pipeline pipeline, String glob, @Nullable Regions regions) {
+        VcfFormat format = new VcfFormat().allowDifferentSamples();
         Map<String, List<String>> headers = pipeline.loadHeaders(glob, format);
         return pipeline.readWithUri(
                 glob,
@@ -127,7 +123,7 @@ public final class SequencingFiles {
                 });
     }
 
-    public static List<String> getSampleNames(List<String> header) {
+    private static List<String> getSampleNames(List<String> header) {
         return Strings.splitText(header.getLast(), "\t").stream()
                 .skip(VCF_FIXED_COLUMN_COUNT)
                 .toList();

@@ -3,7 +3,6 @@ package io.spotline.sql.runtime;
 import io.spotline.api.CsvOptions;
 import io.spotline.api.Dataset;
 import io.spotline.api.KeyedDataset;
-import io.spotline.api.MalformedRecordException;
 import io.spotline.api.OutputOptions;
 import io.spotline.api.ParquetOptions;
 import io.spotline.api.Pipeline;
@@ -54,7 +53,7 @@ public final class Steps {
         return nullMarker == null ? options : options.withNullMarker(nullMarker);
     }
 
-    /** Applies {@code convert} to each record of {@code textType}. Its errors name the file. */
+    /** Applies {@code convert} to each record of {@code textType}. Its errors name the line. */
     public static Dataset<Object> readCsv(
             Pipeline pipeline,
             String glob,
@@ -62,21 +61,10 @@ public final class Steps {
             Class<Record> textType,
             Class<Object> resultType,
             Function<Object, Object> convert) {
-        return pipeline.readWithUri(
+        return pipeline.read(
                 glob,
-                pipeline.createCsvFormat(textType, options),
-                resultType,
-                uri ->
-                        (texts, output) -> {
-                            Object row;
-                            try {
-                                row = convert.apply(texts);
-                            } catch (MalformedRecordException exception) {
-                                throw new MalformedRecordException(
-                                        uri + ": " + exception.getMessage());
-                            }
-                            output.emit(row);
-                        });
+                new ConvertingFormat(
+                        pipeline.createCsvFormat(textType, options), resultType, convert));
     }
 
     public static OutputOptions createOutputOptions(

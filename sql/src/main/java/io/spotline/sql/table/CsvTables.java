@@ -46,8 +46,11 @@ final class CsvTables {
 
     // Where semicolons separate fields, 1.200 can mean 1200.
     private static final Pattern GROUPED_DIGITS = Pattern.compile("-?[1-9]\\d{0,2}\\.\\d{3}");
-    // 2310009E13 is the name of a gene.
-    private static final Pattern NAME_WITH_EXPONENT = Pattern.compile("[1-9]\\d+[eE]\\d+");
+    private static final Pattern DECIMAL_COMMA =
+            Pattern.compile("[-+]?(0|[1-9]\\d*+(\\.\\d{3})*+),\\d++([eE][-+]?\\d++)?");
+    // 2310009E13 is the name of a gene, and +15555550100 a telephone number.
+    private static final Pattern NUMERIC_IDENTIFIER =
+            Pattern.compile("[1-9]\\d+[eE]\\d+|\\+[1-9]\\d{7,14}");
 
     private static final Pattern USUAL_NULL_MARKER = Pattern.compile("(?i)NA|#?N/A|NULL|\\\\N|\\.");
 
@@ -61,7 +64,8 @@ final class CsvTables {
     private final Map<String, SqlType> typesByName = new LinkedHashMap<>();
     // The values that are numbers only if their column has other numbers, by column.
     private final Map<String, List<String>> ambiguousValuesByName = new HashMap<>();
-    private final Map<String, String> undeclaredMarkersByName = new HashMap<>();
+    // Why a column is unreadable if it is numeric: it has a null marker or a decimal comma.
+    private final Map<String, String> refusalsByName = new HashMap<>();
     private long sampledRowCount;
     private List<String> firstRow = List.of();
     private boolean hasEmptyRow;
@@ -98,7 +102,7 @@ final class CsvTables {
                                 separator, hasHeader, nullMarker.orElse(""), skipsEmptyRows));
         samples.forEach(tables::addSample);
         tables.addAmbiguousValues();
-        tables.addUndeclaredMarkers();
+        tables.applyRefusals();
         if (!arguments.options().containsKey("header") && !tables.hasEvidentHeader()) {
             throw new QueryException(
                     "the first line could be data: %.100s; add header => true if it has the column names, and otherwise header => false"
@@ -294,13 +298,30 @@ final class CsvTables {
         String text = markedField.substring(1).strip();
         if (text.isEmpty() || markedField.equals(" " + format.nullMarker())) {
             return;
-        } else if (!isQuoted(markedField) && USUAL_NULL_MARKER.matcher(text).matches()) {
-            undeclaredMarkersByName.putIfAbsent(name, text);
-        } else if (hasGroupedDigits(text) || NAME_WITH_EXPONENT.matcher(text).matches()) {
+        } else if (USUAL_NULL_MARKER.matcher(text).matches()) {
+            refusalsByName.computeIfAbsent(name, _ -> describeNullMarker(markedField));
+        } else if (format.separator().equals(";") && DECIMAL_COMMA.matcher(text).matches()) {
+            refusalsByName.computeIfAbsent(
+                    name,
+                    _ ->
+                            "%.80s has a decimal comma; add all_varchar => true, and write replace(value, ',', '.')::DOUBLE"
+                                    .formatted(text));
+            typesByName.computeIfPresent(name, (_, type) -> TextTypes.widenType(type, "0.5"));
+        } else if (hasGroupedDigits(text) || NUMERIC_IDENTIFIER.matcher(text).matches()) {
             ambiguousValuesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(text);
         } else {
             typesByName.computeIfPresent(name, (_, type) -> TextTypes.widenType(type, text));
         }
+    }
+
+    /** There is one {@code nullstr}, and it applies to no quoted field. */
+    private String describeNullMarker(String markedField) {
+        String marker = markedField.substring(1);
+        return isQuoted(markedField) || !format.nullMarker().isEmpty()
+                ? "it has numbers and %s%s; add all_varchar => true, and cast it"
+                        .formatted(isQuoted(markedField) ? "a quoted " : "", marker)
+                : "it has numbers and %1$s; add nullstr => '%1$s' if that is null, and otherwise all_varchar => true"
+                        .formatted(marker);
     }
 
     private boolean hasGroupedDigits(String text) {
@@ -328,18 +349,19 @@ final class CsvTables {
                                                 : Scalar.VARCHAR));
     }
 
-    /** As text, numbers would sort wrongly, and as null, a marker could lose its meaning. */
-    private void addUndeclaredMarkers() {
-        undeclaredMarkersByName.forEach(
-                (name, marker) ->
+    /**
+     * As text, numbers would sort wrongly, and as null, a marker could lose its meaning. A column
+     * of only markers stays UNKNOWN, so that a later number is an error.
+     */
+    private void applyRefusals() {
+        refusalsByName.forEach(
+                (name, cause) ->
                         typesByName.computeIfPresent(
                                 name,
                                 (_, type) ->
                                         type.isNumeric()
-                                                ? new SqlType.Unreadable(
-                                                        "it has numbers and %1$s; add nullstr => '%1$s' if that is null, and otherwise all_varchar => true"
-                                                                .formatted(marker))
-                                                : Scalar.VARCHAR));
+                                                ? new SqlType.Unreadable(cause)
+                                                : type == Scalar.UNKNOWN ? type : Scalar.VARCHAR));
     }
 
     private static Expression replaceEmptyText(Expression text) {

@@ -73,12 +73,10 @@ final class VcfTables {
         InputFiles nonEmpty = files.selectNonEmpty(Integer.MAX_VALUE);
         List<List<String>> headers = nonEmpty.inspectFiles(new VcfFormat()::readHeader);
         compareContigs(nonEmpty, headers);
-        boolean hasDifferentSamples =
-                headers.stream().map(SequencingFiles::getSampleNames).distinct().count() > 1;
         var format =
                 new Table.Format.Sequencing(
                         "readVcf",
-                        List.of(hasDifferentSamples),
+                        List.of(),
                         SequencingTables.findIndexedContigs(
                                 files, new VcfFormat(), CONTIG, ".tbi", ".csi"));
         Map<String, Definition> infoFields = parseDefinitions(headers, "##INFO=");
@@ -128,7 +126,7 @@ final class VcfTables {
                                 table.scan, table.getField(TEXTS, "getSamples"), sample, ordinal));
     }
 
-    /** VcfFormat compares no references once it allows different samples. */
+    /** Refuses different references before the job starts, whose error has advice for Java. */
     private static void compareContigs(InputFiles files, List<List<String>> headers) {
         record Origin(String length, String uri) {}
         Map<String, Origin> originsByContig = new HashMap<>();
