@@ -71,6 +71,7 @@ final class ApproximateAggregates {
             BiFunction<K, SortedMap<Double, Long>, R> createResult) {
         Class<K> keyType = keyed.key.keyType();
         KeyCalls<K, T> calls = keyed.createKeyCalls();
+        Function<T, K> getKey = calls.getKeyFunction();
         GraphKeyedDataset<Cell, T> recordsByCell =
                 keyed.getRecords()
                         .keyBy(
@@ -78,7 +79,7 @@ final class ApproximateAggregates {
                                 record ->
                                         new Cell(
                                                 EmbeddedRecords.encodeRecord(
-                                                        keyType, calls.getKey(record)),
+                                                        keyType, getKey.apply(record)),
                                                 getCell.applyAsDouble(record)));
         recordsByCell.shuffle.keyCalls = calls;
         return recordsByCell

@@ -13,16 +13,35 @@ import java.util.function.ToLongFunction;
  * count in the shuffle if that is planned, and else in the first such operator that is.
  */
 final class KeyCalls<K, T> {
-    // Transient, so that the digest of a function that captures this object omits the graph.
-    private final transient Graph graph;
-    private final transient Node shuffle;
+    /**
+     * Refers to no graph or node, because a stage's identity covers all that a function reaches.
+     */
+    private static final class KeyFunction<K, T> implements Function<T, K> {
+        private final Function<? super T, ? extends K> getKey;
+        private transient boolean isRepetition;
+
+        KeyFunction(Function<? super T, ? extends K> getKey) {
+            this.getKey = getKey;
+        }
+
+        @Override
+        public K apply(T record) {
+            return isRepetition
+                    ? SideOutputCollector.callIgnoringCounts(() -> getKey.apply(record))
+                    : getKey.apply(record);
+        }
+    }
+
+    private final Graph graph;
+    private final Node shuffle;
     private final KeyDefinition<K, T> key;
-    private transient boolean isRepetition;
+    private final KeyFunction<K, T> function;
 
     KeyCalls(Graph graph, Node shuffle, KeyDefinition<K, T> key) {
         this.graph = graph;
         this.shuffle = shuffle;
         this.key = key;
+        function = new KeyFunction<>(key.getKey());
     }
 
     /**
@@ -34,31 +53,31 @@ final class KeyCalls<K, T> {
             KeyCalls<?, ?> calls = node.keyCalls;
             if (calls != null && !countedShuffles.add(calls.shuffle)) {
                 // A job without counters keeps its speed, and the identities of its stages.
-                calls.isRepetition = calls.graph.hasCounters();
+                calls.function.isRepetition = calls.graph.hasCounters();
             }
         }
     }
 
     boolean isRepetition() {
-        return isRepetition;
+        return function.isRepetition;
     }
 
-    /** Call in a task. */
-    K getKey(T record) {
-        return isRepetition
-                ? SideOutputCollector.callIgnoringCounts(() -> key.getKey().apply(record))
-                : key.getKey().apply(record);
+    /** Returns the key function for an operator to capture instead of this object. */
+    Function<T, K> getKeyFunction() {
+        return function;
     }
 
-    /** Returns a definition whose functions are {@link #getKey}, for use before the planning. */
+    /**
+     * Returns a definition whose functions are {@link #getKeyFunction}, for use before the
+     * planning.
+     */
     KeyDefinition<K, T> createDefinition() {
-        return KeyDefinition.defineKey(
-                key.recordType(), key.keyType(), this::getKey, key.isHashed());
+        return KeyDefinition.defineKey(key.recordType(), key.keyType(), function, key.isHashed());
     }
 
     /** Call in a task. */
     KeyDefinition<K, T> getDefinition() {
-        return isRepetition ? ignoreCounts(key) : key;
+        return isRepetition() ? ignoreCounts(key) : key;
     }
 
     static <K, T> KeyDefinition<K, T> ignoreCounts(KeyDefinition<K, T> key) {

@@ -140,6 +140,7 @@ record OverlapJoin<T, U, R>(
             Class<V> type,
             TreeSearch<T, V> search) {
         KeyCalls<K, T> calls = left.createKeyCalls();
+        Function<T, K> getKey = calls.getKeyFunction();
         GraphDataset<V> results =
                 left.getRecords()
                         .flatMapWithLookup(
@@ -147,7 +148,7 @@ record OverlapJoin<T, U, R>(
                                 type,
                                 (row, table, output) ->
                                         search.emitResults(
-                                                row, table.getAll(calls.getKey(row)), output));
+                                                row, table.getAll(getKey.apply(row)), output));
         results.node.keyCalls = calls;
         return results;
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,10 +53,11 @@ final class SharedKeys {
 
     private <K, T> void addCountingNode(GraphKeyedDataset<K, T> keyed) {
         KeyCalls<K, T> calls = keyed.createKeyCalls();
+        Function<T, K> getKey = calls.getKeyFunction();
         OperatorFactory<T, T> factory =
                 NarrowOperators.createMap(
                         record -> {
-                            K _ = calls.getKey(record);
+                            K _ = getKey.apply(record);
                             return record;
                         });
         Node node =
