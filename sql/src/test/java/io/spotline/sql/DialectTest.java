@@ -180,6 +180,7 @@ class DialectTest {
                     SELECT d * d * d + %s FROM t1 => 1.5 => 2.5
                     SELECT id FROM t1 ORDER BY c %s => ASC => DESC
                     SELECT %s.id FROM t1 x JOIN t2 y ON x.id < y.c AND y.id < x.c => x => y
+                    SELECT approx_quantile(%s, 0.5) FROM t1 GROUP BY a => id => c
                     SELECT sum(a) OVER (ORDER BY id ROWS %s PRECEDING) FROM t1 => 1 => 2
                     """)
     void changesTheStageIdentitiesWithTheQuery(String template, String first, String second)
