@@ -117,7 +117,19 @@ public final class DirectoryUploader {
         for (Map.Entry<String, OutputManifest> output : manifestsByDestinationUri.entrySet()) {
             outputs.permitOutput(output.getKey(), Optional.of(output.getValue()));
         }
-        ParallelTransfers.transferAll(files, file -> outputs.checkWritable(mapUri(file.uri())));
+        ParallelTransfers.transferAll(files, file -> checkFile(outputs, file));
+    }
+
+    private void checkFile(CommittedOutputs outputs, ObjectInfo file) throws IOException {
+        String uri = mapUri(file.uri());
+        try {
+            outputs.checkWritable(uri);
+        } catch (OutputConflictException e) {
+            // Within an uploaded output, uploadFile skips an object with equal content.
+            if (findEnclosingOutput(uri).isEmpty() || !isUploaded(store.findObject(uri), file)) {
+                throw e;
+            }
+        }
     }
 
     /** Returns the claims to release after the upload. A completed export keeps its claim. */

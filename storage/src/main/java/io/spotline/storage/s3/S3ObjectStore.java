@@ -241,7 +241,7 @@ public final class S3ObjectStore implements ObjectStore {
             // Some S3-compatible servers refuse such a copy, and others omit its checksum.
             CopyResult result = copyObject(source, uri, /* requiresChecksum= */ false);
             computesCopyChecksums = false;
-            LOGGER.info("Copies are read to verify them: {}", e.getMessage());
+            LOGGER.debug("Copies are read to verify them: {}", e.getMessage());
             return result;
         }
     }

@@ -955,6 +955,26 @@ interface ExportContract extends AssembledFilesContract {
     }
 
     @Test
+    default void repeatsTheUploadOfAnOutputWithAnUnlistedFile(@TempDir Path directory)
+            throws IOException {
+        commitOutput("out", 1);
+        new OutputReader(getStore()).downloadOutput(getBaseUri() + "out", directory);
+        Path unlistedFile = Files.writeString(directory.resolve("counts/.DS_Store"), "first");
+        String uri = getBaseUri() + "copy";
+        DirectoryUploader.uploadDirectory(getStore(), directory, uri, _ -> {});
+
+        DirectoryUploader.uploadDirectory(getStore(), directory, uri, _ -> {});
+
+        Files.writeString(unlistedFile, "other");
+        assertThatThrownBy(
+                        () ->
+                                DirectoryUploader.uploadDirectory(
+                                        getStore(), directory, uri, _ -> {}))
+                .hasMessageContaining("counts/.DS_Store would change");
+        assertThat(getStore().readBytes(uri + "/counts/.DS_Store")).asString().isEqualTo("first");
+    }
+
+    @Test
     default void refusesToUploadAnOutputThatLacksAFile(@TempDir Path directory) throws IOException {
         commitOutput("out", 1);
         new OutputReader(getStore()).downloadOutput(getBaseUri() + "out", directory);

@@ -666,6 +666,22 @@ abstract class ObjectStoreContract implements ExportContract {
     }
 
     @Test
+    void reportsAnOrphanedManifestOnlyAfterTheDeletionOfItsLastPart() throws IOException {
+        assumeTrue(StorageUris.isS3Uri(base));
+        OutputCommit commit = writeAttempts(store, base + "out", 1);
+        finishJob(store, commit);
+        var publisher = new OutputPublisher(store);
+
+        for (OutputManifest.Entry file :
+                new OutputReader(store).readManifest(base + "out").files()) {
+            assertThat(publisher.hasOrphanedManifest(commit)).isFalse();
+            store.deleteObject(base + "out/" + file.object());
+        }
+
+        assertThat(publisher.hasOrphanedManifest(commit)).isTrue();
+    }
+
+    @Test
     void formerLeaderWithdrawsManifestAfterLostReply() throws IOException {
         assumeTrue(StorageUris.isS3Uri(base), "a stale rename finds no source directory");
         OutputCommit commit = writeAttempts(store, base + "out", 1);
