@@ -127,7 +127,9 @@ class StalledUploadTest extends StoreServerFixture {
     void sendsASlowPartCopyOnce() throws Exception {
         store.putBytes("s3://data/source", generateBytes(1 << 20));
         faults.addRule(createRule("PUT", "object", Action.HOLD_BEFORE));
-        faults.addRule(createRule("PUT", "object", Action.INVALID_REQUEST));
+        // After one refusal, the client would repeat the copy without a checksum.
+        faults.addRule(
+                createRule("PUT", "object", Action.INVALID_REQUEST).withCount(Integer.MAX_VALUE));
         try (ObjectStore client = createStoreWithTimeouts(Duration.ofSeconds(10), Duration.ZERO)) {
             Future<Boolean> copy =
                     startTask(
