@@ -262,7 +262,9 @@ class PlanningIT {
 
         // The ended job makes the worker look for its leaked processes within 2 s.
         Thread.sleep(Duration.ofSeconds(4));
-        assertThat(listPlanners()).hasSize(1).isEqualTo(planners);
+        assertThat(planners).hasSize(1);
+        // The other worker has confirmed the invalid query.
+        assertThat(listPlanners()).hasSize(2).containsAll(planners);
     }
 
     private List<ProcessHandle> listPlanners() throws Exception {
