@@ -387,6 +387,15 @@ class CommandObserverTest {
     }
 
     @Test
+    @ExpectedToFail("Nearly every program examines directories on the path to its files")
+    void noticesTheTimeOfADirectoryThatItEnters() throws Exception {
+        scripts.changeFiles("touch -d 2002-01-01 config; touch -d 2003-01-01 data");
+
+        checkChangeIsNoticed(
+                "test ~/data -nt ~/config && cat ~/data/current", "touch -d 2001-01-01 data");
+    }
+
+    @Test
     void namesAProgramThatHasAppeared() throws Exception {
         assertThat(checkChangeIsNoticed("command -v aligner", "cp bin/tool bin/aligner"))
                 .contains(scripts.root + "/bin/aligner");
