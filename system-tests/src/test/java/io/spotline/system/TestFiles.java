@@ -51,6 +51,12 @@ final class TestFiles {
      * directory}.
      */
     static Path createJobsJar(Path directory) throws IOException, URISyntaxException {
+        return createJobsJar(directory, "");
+    }
+
+    /** Like the other method, for the classes whose simple names start with {@code namePrefix}. */
+    static Path createJobsJar(Path directory, String namePrefix)
+            throws IOException, URISyntaxException {
         Path classes =
                 Path.of(
                         TestFiles.class
@@ -61,10 +67,15 @@ final class TestFiles {
         Path jar = directory.resolve("jobs.jar");
         try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
             for (Path file : listFiles(classes.resolve("io/spotline/system/jobs"))) {
-                output.putNextEntry(new JarEntry(classes.relativize(file).toString()));
-                Files.copy(file, output);
+                if (file.getFileName().toString().startsWith(namePrefix)) {
+                    output.putNextEntry(new JarEntry(classes.relativize(file).toString()));
+                    Files.copy(file, output);
+                }
             }
             for (Class<?> provider : List.of(JvmStateJob.class, StubDriver.class)) {
+                if (!provider.getSimpleName().startsWith(namePrefix)) {
+                    continue;
+                }
                 output.putNextEntry(
                         new JarEntry("META-INF/services/" + provider.getInterfaces()[0].getName()));
                 output.write(provider.getName().getBytes(StandardCharsets.UTF_8));

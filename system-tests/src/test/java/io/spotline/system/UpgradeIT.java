@@ -33,7 +33,8 @@ class UpgradeIT {
                                 Path.of(System.getProperty(INSTALLATION_PROPERTY), "bin/spotline"));
         Launcher current = new Launcher(directory);
         String earlierName = earlier.checkCommand("--version").output().strip().split(" ", -1)[1];
-        Path jar = TestFiles.createJobsJar(directory);
+        // Other jobs use features for which any job of their jar would start again.
+        Path jar = TestFiles.createJobsJar(directory, GatedJob.class.getSimpleName());
         Path holdFile = Files.createDirectory(directory.resolve("control")).resolve("hold-2");
         Launcher.RunningCommand earlierWorker = null;
         try {

@@ -1,5 +1,6 @@
 package io.spotline.coordinator.upgrade;
 
+import io.spotline.plan.GraphSources;
 import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageIdentity;
@@ -22,7 +23,7 @@ enum RestartReason {
             "the records of CSV and TSV files are corrected",
             job -> job.code().refersTo("io/spotline/api/Pipeline", "(read|load|create)[CT]sv.*")),
     GENOMIC_FORMATS(
-            3,
+            5,
             "the records of genomic formats are corrected",
             job -> job.code().refersTo("io/spotline/genomics/", ".*")),
     COMMAND_OUTPUT(
@@ -64,6 +65,24 @@ enum RestartReason {
             5,
             "the output of a command with a killed process is discarded",
             job -> mayRunCommand(job.submission().getGraph())),
+    TABLE_COLUMNS(
+            5,
+            "the columns of Parquet, CSV and TSV files are matched and converted exactly",
+            job ->
+                    job.code()
+                                    .refersTo(
+                                            "io/spotline/api/Pipeline",
+                                            "(read|create)(Parquet|Csv|Tsv).*")
+                            && GraphSources.streamSources(job.submission().getGraph())
+                                    .anyMatch(source -> !source.getGlob().isEmpty())),
+    DERIVED_OPERATORS(
+            5,
+            "the records of distinct, overlapJoin and estimateQuantilesByKey are corrected",
+            job ->
+                    job.code()
+                            .refersTo(
+                                    "io/spotline/api/",
+                                    "distinct|overlapJoin|estimateQuantilesByKey")),
     EXCLUDED_BRANCHES(
             5,
             "a fault of a machine or of a shared file excludes no branch",

@@ -61,6 +61,12 @@ class JobUpgraderTest {
         }
     }
 
+    static final class DistinctLines {
+        static Object readLines(Pipeline pipeline) {
+            return pipeline.readText("input").distinct();
+        }
+    }
+
     static final class MathCall {
         static final double POWER = Math.pow(2, 0.1);
     }
@@ -87,6 +93,7 @@ class JobUpgraderTest {
         "CsvReader, 3, 4, TABLE_FORMATS",
         "CommandUser, 3, 4, COMMAND_OUTPUT",
         "FileWriter, 3, 4, NAMED_FILES",
+        "DistinctLines, 5, 6, DERIVED_OPERATORS",
         "MathCall, 4, 5, MATH_INTRINSICS",
         "MathReference, 4, 5, MATH_INTRINSICS",
         "MathLiteral, 4, 5, MATH_INTRINSICS",
@@ -145,6 +152,18 @@ class JobUpgraderTest {
                         RestartReason.BRANCH_TABLES.description,
                         RestartReason.SIGNALLED_COMMANDS.description,
                         RestartReason.EXCLUDED_BRANCHES.description);
+    }
+
+    @Test
+    void restartsAJobWithATableFormatOnlyIfItReadsFiles() throws IOException {
+        JarReferences code = scanClass("CsvReader", "");
+        JobSubmitted.Builder submission = createSubmission(5);
+        assertThat(listReasons(submission, code)).isEmpty();
+
+        submission.getGraphBuilder().addStagesBuilder().getSourceBuilder().setGlob("input");
+
+        assertThat(listReasons(submission, code))
+                .containsExactly(RestartReason.TABLE_COLUMNS.description);
     }
 
     @Test
