@@ -48,7 +48,8 @@ public final class FailureEvidence {
     }
 
     synchronized void recordSuccess() {
-        lastLogsByOperator.forEach((key, log) -> getControls().put(key, log.createBaseline()));
+        lastLogsByOperator.forEach(
+                (key, log) -> getControls().put(key, log.createBaseline(getControl(key))));
     }
 
     private FaultLog.Baseline getControl(OperatorKey key) {

@@ -2,10 +2,12 @@ package io.spotline.execution.trace;
 
 import io.spotline.execution.external.FileStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -39,6 +41,7 @@ public final class FaultLog {
     private final boolean observesResults;
     private final Map<Path, FileStatus> firstStatusesByPath = new HashMap<>();
     private final Set<Path> writtenPaths = new HashSet<>();
+    private final Set<Path> listedDirectories = new HashSet<>();
     private final SortedMap<String, Integer> countsByEvent = new TreeMap<>();
     private final SortedSet<String> suspiciousEvents = new TreeSet<>();
     private final Supplier<String> readErrorText;
@@ -74,6 +77,7 @@ public final class FaultLog {
                                 .filter(_ -> usesServer || baseline.usesServer),
                         Stream.of(describeEvents(baseline)).filter(text -> !text.isEmpty()),
                         streamChanges(baseline),
+                        streamDeletions(baseline),
                         missingFiles
                                 .streamNamedPaths(errorText)
                                 .filter(path -> !baseline.lacksFile(path))
@@ -102,9 +106,18 @@ public final class FaultLog {
         }
     }
 
-    public synchronized Baseline createBaseline() {
+    /** A run can succeed with the part of a file that remains, so a truncation stays a change. */
+    public synchronized Baseline createBaseline(Baseline earlierBaseline) {
         Map<Path, FileStatus> statuses = new HashMap<>(firstStatusesByPath);
         statuses.keySet().removeAll(writtenPaths);
+        statuses.replaceAll(
+                (path, status) -> {
+                    FileStatus earlierStatus =
+                            earlierBaseline.statusesByPath.getOrDefault(path, status);
+                    return earlierStatus.isRegularFile() && earlierStatus.size() > status.size()
+                            ? earlierStatus
+                            : status;
+                });
         return new Baseline(
                 new HashMap<>(countsByEvent), statuses, readErrorText.get(), usesServer);
     }
@@ -130,6 +143,20 @@ public final class FaultLog {
                                             || hasChanged(expected, readStatus(entry.getKey())));
                         })
                 .map(entry -> entry.getKey() + " has changed since its command last succeeded")
+                .sorted();
+    }
+
+    /** A command that searches a directory, as by a glob, makes no call for an absent file. */
+    private Stream<String> streamDeletions(Baseline baseline) {
+        return baseline.statusesByPath.entrySet().stream()
+                .filter(entry -> entry.getValue().isRegularFile())
+                .map(Map.Entry::getKey)
+                .filter(
+                        path ->
+                                Stream.iterate(path, Objects::nonNull, Path::getParent)
+                                        .anyMatch(listedDirectories::contains))
+                .filter(path -> !writtenPaths.contains(path) && !Files.exists(path))
+                .map(path -> path + " has disappeared since its command last succeeded")
                 .sorted();
     }
 
@@ -177,6 +204,12 @@ public final class FaultLog {
 
     synchronized void removeEvent(String description) {
         countsByEvent.remove(description);
+    }
+
+    synchronized void recordListing(Path directory) {
+        if (listedDirectories.size() < MAX_PATH_COUNT) {
+            listedDirectories.add(directory);
+        }
     }
 
     /** Call before an access to a path outside the command's own files. */

@@ -9,14 +9,18 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the system calls and the exits of a command's processes to a {@link FaultLog}. */
 final class FaultObserver {
     private static final int SYS_WRITE = 1;
     private static final int SYS_WRITEV = 20;
     private static final int SYS_CONNECT = 42;
+    private static final int SYS_FCNTL = 72;
+    private static final int SYS_FLOCK = 73;
     private static final int SYS_EXIT_GROUP = 231;
+    private static final int AF_UNIX = 1;
     private static final int AF_INET = 2;
     private static final int AF_INET6 = 10;
     private static final int DNS_PORT = 53;
@@ -24,6 +28,16 @@ final class FaultObserver {
     private static final int EAGAIN = 11;
     private static final int ETIMEDOUT = 110;
     private static final int MIN_RESTART_ERRNO = 512;
+
+    private static final int O_DIRECTORY = 0x10000;
+    private static final int MAX_LINK_COUNT = 40;
+
+    /** F_SETLK, F_SETLKW, F_OFD_SETLK and F_OFD_SETLKW. */
+    private static final Set<Long> LOCK_COMMANDS = Set.of(6L, 7L, 37L, 38L);
+
+    /** The C library connects to these for the names of users and hosts, and for the system log. */
+    private static final Pattern LIBRARY_SOCKET =
+            Pattern.compile("(/var)?/run/(nscd|systemd)/.*|/var/lib/sss/.*|/dev/log");
 
     /** O_WRONLY, O_RDWR and O_CREAT. */
     private static final int WRITE_FLAGS = 0x43;
@@ -34,8 +48,8 @@ final class FaultObserver {
      */
     private static final Set<Integer> ROUTINE_ERRNOS =
             Set.of(
-                    1, 2, 3, 4, 6, 8, 9, 10, 11, 13, 14, 17, 18, 19, 20, 21, 22, 25, 29, 30, 32, 34,
-                    36, 38, 39, 40, 61, 88, 92, 93, 95, 97, 115);
+                    1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 13, 14, 17, 18, 19, 20, 21, 22, 25, 29, 30, 32,
+                    34, 36, 38, 39, 40, 61, 88, 92, 93, 95, 97, 115);
 
     /** clone, fork, vfork and clone3, whose EAGAIN is a limit. */
     private static final Set<Integer> FORK_NUMBERS = Set.of(56, 57, 58, 435);
@@ -139,13 +153,15 @@ final class FaultObserver {
         if (argument.name().isEmpty()) {
             return;
         }
-        if (isExternal(argument.path())) {
-            log.recordAccess(
-                    argument.path(),
-                    WRITING_OPERATIONS.contains(operation)
-                            || (operation == Operation.OPEN
-                                    && (call.getArgument(syscall.pathIndex() + 1) & WRITE_FLAGS)
-                                            != 0));
+        boolean isWrite = WRITING_OPERATIONS.contains(operation);
+        long flags = operation == Operation.OPEN ? call.getArgument(syscall.pathIndex() + 1) : 0;
+        // The removal of a link does not write its target.
+        Path path = isWrite ? argument.path() : resolveOwnLinks(argument.path());
+        if (isExternal(path)) {
+            log.recordAccess(path, isWrite || (flags & WRITE_FLAGS) != 0);
+            if ((flags & O_DIRECTORY) != 0) {
+                log.recordListing(path.normalize());
+            }
         }
         if (log.observesResults()) {
             pathsByPid.put(pid, argument);
@@ -154,18 +170,40 @@ final class FaultObserver {
 
     private boolean isExternal(Path path) {
         return !path.normalize().startsWith(log.getOwnDirectory())
-                && Stream.of("/proc", "/sys", "/dev").noneMatch(path::startsWith);
+                && !PathScope.isIgnored(path)
+                && (!path.startsWith("/dev") || path.startsWith("/dev/shm"));
     }
 
-    private boolean hasOwnLink(Path path) {
+    /** Follows the links in the command's own directory, also if their targets are absent. */
+    private Path resolveOwnLinks(Path path) {
+        for (int linkCount = 0; linkCount < MAX_LINK_COUNT; linkCount++) {
+            Path link = findOwnLink(path);
+            if (link == null) {
+                break;
+            }
+            try {
+                path =
+                        link.resolveSibling(Files.readSymbolicLink(link))
+                                .resolve(link.relativize(path));
+            } catch (IOException _) {
+                // Another process has removed the link.
+                break;
+            }
+        }
+        return path;
+    }
+
+    /** Returns the link that a lookup of {@code path} follows first. */
+    private @Nullable Path findOwnLink(Path path) {
+        Path link = null;
         for (Path ancestor = path;
                 ancestor != null && ancestor.startsWith(log.getOwnDirectory());
                 ancestor = ancestor.getParent()) {
             if (Files.isSymbolicLink(ancestor)) {
-                return true;
+                link = ancestor;
             }
         }
-        return false;
+        return link;
     }
 
     /** Ending a helper process is routine, but whether a timeout acts depends on the machine. */
@@ -194,6 +232,34 @@ final class FaultObserver {
             if (port != 0 && port != DNS_PORT) {
                 log.recordServerUse();
             }
+        } else if (family == AF_UNIX && isServerSocket(pid, call)) {
+            log.recordServerUse();
+        }
+    }
+
+    private boolean isServerSocket(int pid, Registers call) {
+        try {
+            Path path =
+                    SyscallDecoder.readSocketPath(
+                            ptrace, pid, call.getArgument(1), (int) call.getArgument(2));
+            return path != null
+                    && isExternal(path)
+                    && !LIBRARY_SOCKET.matcher(path.toString()).matches()
+                    && Files.exists(path);
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
+    /** Another task or job can hold the lock of a shared file. */
+    private void handleFailedLock(int pid, int descriptor) {
+        try {
+            Path path = SyscallDecoder.resolveName(pid, descriptor, "");
+            if (path != null && isExternal(path)) {
+                log.recordFault("its command could not lock " + path);
+            }
+        } catch (IOException _) {
+            log.recordFault("its command could not lock a file");
         }
     }
 
@@ -210,11 +276,16 @@ final class FaultObserver {
         boolean isOpen = OPENING_OPERATIONS.contains(Syscall.getSyscall(number).operation());
         if (argument != null
                 && (isExternal(argument.path())
-                        || (isOpen && (errno == 0 || hasOwnLink(argument.path()))))) {
+                        || (isOpen && (errno == 0 || findOwnLink(argument.path()) != null)))) {
             // Calls such as mkdir and readlink fail also for a path that exists.
             boolean isFound =
                     errno == 0 || (!isOpen && errno != ENOENT && Files.exists(argument.path()));
             log.missingFiles.recordLookup(argument, isOpen, isFound);
+        }
+        if (result < 0
+                && (number == SYS_FLOCK
+                        || (number == SYS_FCNTL && LOCK_COMMANDS.contains(call.getArgument(1))))) {
+            handleFailedLock(pid, (int) call.getArgument(0));
         }
         if (number == SYS_WRITE || number == SYS_WRITEV) {
             reportingPids.add(pid);

@@ -40,9 +40,11 @@ final class PathScope {
     }
 
     boolean isExternal(Path path) {
-        return !isOwn(path)
-                && !IGNORED_PATH.matcher(path.toString()).matches()
-                && !PythonBytecode.isCachePath(path);
+        return !isOwn(path) && !isIgnored(path) && !PythonBytecode.isCachePath(path);
+    }
+
+    static boolean isIgnored(Path path) {
+        return IGNORED_PATH.matcher(path.toString()).matches();
     }
 
     boolean isOwn(Path path) {

@@ -269,15 +269,21 @@ final class SyscallDecoder {
         return null;
     }
 
-    private @Nullable Completion decodeSocketAddress(
-            int pid, Operation operation, long address, int length) throws IOException {
+    /** Returns null unless the address is that of a Unix socket in the file system. */
+    static @Nullable Path readSocketPath(Ptrace ptrace, int pid, long address, int length)
+            throws IOException {
         ByteBuffer socketAddress =
                 ptrace.readMemory(pid, address, Math.clamp(length, 2, SOCKET_ADDRESS_BYTES));
         String name =
                 socketAddress == null || socketAddress.getShort() != AF_UNIX
                         ? ""
                         : decodeString(socketAddress);
-        Path path = name.isEmpty() ? null : resolveName(pid, AT_FDCWD, name);
+        return name.isEmpty() ? null : resolveName(pid, AT_FDCWD, name);
+    }
+
+    private @Nullable Completion decodeSocketAddress(
+            int pid, Operation operation, long address, int length) throws IOException {
+        Path path = readSocketPath(ptrace, pid, address, length);
         if (path == null) {
             recorder.markUnproven("its command has used the network");
         } else if (operation == Operation.BIND) {

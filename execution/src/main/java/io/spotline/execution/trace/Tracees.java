@@ -32,7 +32,7 @@ final class Tracees {
     /** The threads that are sending SIGKILL, which can also reach a process that is just forked. */
     private final Set<Integer> killingPids = new HashSet<>();
 
-    /** The processes that have asked for SIGKILL at their parent's exit. */
+    /** The processes that have asked for SIGKILL at the exit of their parent thread. */
     private final Map<Integer, Integer> parentsByProcessId = new HashMap<>();
 
     void addThread(int pid) {
@@ -81,9 +81,21 @@ final class Tracees {
         } else if (call.getNumber() == SYS_PRCTL && call.getArgument(0) == PR_SET_PDEATHSIG) {
             sentSignals.add((int) call.getArgument(1));
             if (call.getArgument(1) == Signals.SIGKILL) {
-                parentsByProcessId.put(getProcessId(pid), new ThreadStatus(pid).getId("PPid"));
+                parentsByProcessId.put(getProcessId(pid), findParentThread(getProcessId(pid)));
             }
         }
+    }
+
+    private int findParentThread(int processId) {
+        int parentId = new ThreadStatus(processId).getId("PPid");
+        return traceesByPid.keySet().stream()
+                .filter(pid -> getProcessId(pid) == parentId)
+                .filter(
+                        pid ->
+                                (" " + ThreadStatus.readFile(pid, "task/" + pid + "/children"))
+                                        .contains(" " + processId + " "))
+                .findFirst()
+                .orElse(parentId);
     }
 
     /** If so, {@link #handleExit} must follow the thread's system call. */

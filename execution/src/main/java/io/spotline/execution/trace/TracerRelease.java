@@ -43,6 +43,8 @@ final class TracerRelease {
             int target = (int) call.getArgument(1);
             if (target > 0) {
                 processIds.add(tracees.getProcessId(target));
+                // In a nested PID namespace, the target has another id than here.
+                processIds.addAll(tracees.findReceivers(pid, new SentSignal(0, target, false)));
             }
         } else if (call.getNumber() == SYS_CLONE && (call.getArgument(0) & CLONE_UNTRACED) != 0) {
             processIds.add(tracees.getProcessId(pid));
@@ -84,9 +86,22 @@ final class TracerRelease {
         }
         try {
             Path program = PathArgument.readArgument(ptrace, pid, call).path();
-            return Files.exists(program)
-                    && (((int) Files.getAttribute(program, "unix:mode") & SET_ID_BITS) != 0
-                            || Ptrace.hasCapabilities(program));
+            for (int depth = 0;
+                    program != null && Files.exists(program) && depth <= Interpreters.MAX_DEPTH;
+                    depth++) {
+                if (((int) Files.getAttribute(program, "unix:mode") & SET_ID_BITS) != 0
+                        || Ptrace.hasCapabilities(program)) {
+                    return true;
+                }
+                // A script gets the privileges of its interpreter.
+                String name =
+                        Files.isReadable(program) ? Interpreters.findInterpreter(program) : null;
+                program =
+                        name == null
+                                ? null
+                                : SyscallDecoder.resolveName(pid, SyscallDecoder.AT_FDCWD, name);
+            }
+            return false;
         } catch (IOException _) {
             return true;
         }

@@ -148,6 +148,8 @@ class ExternalSignalsTest {
                 "python3 -c 'import signal; signal.raise_signal(9)'",
                 "python3 -c 'import os, signal; signal.pidfd_send_signal(os.pidfd_open(os.getpid()), 9)'",
                 "sh -c 'setpriv --pdeathsig KILL sleep 60 & sleep 0.5' | cat",
+                // The kernel sends it at the exit of the thread that has started the process.
+                "perl -Mthreads -e 'async { exec qw(setpriv --pdeathsig KILL sleep 60) unless fork; sleep 1 }->join; wait'",
                 "sh -c 'setpriv --pdeathsig TERM sleep 5 & sleep 0.5' | cat",
                 "unshare -rpf sh -c 'sleep 60 & sleep 60 & kill -KILL $!; sleep 0.1'",
                 "timeout 0.5 unshare -rpf sh -c 'sleep 60; :'",

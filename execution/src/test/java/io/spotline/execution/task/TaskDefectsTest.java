@@ -16,6 +16,9 @@ import io.spotline.testsupport.TestEnvironments;
 import io.spotline.testsupport.TestPython;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -40,13 +43,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class TaskDefectsTest {
     @TempDir Path directory;
 
+    private List<String> branchNames = List.of("intact", "failing");
+
     /** Returns false if the job fails. */
     private boolean isExcluded(BiFunction<String, Dataset<String>, Dataset<String>> addOperator)
             throws Exception {
+        List<String> names = branchNames;
         Job job =
                 pipeline ->
                         pipeline.scatter(
-                                        List.of("intact", "failing"),
+                                        names,
                                         name -> name,
                                         String.class,
                                         name ->
@@ -106,6 +112,9 @@ class TaskDefectsTest {
                 "dash -c 'tool=$(command -v absent-program); exit 1'",
                 "python3 -c 'import json, subprocess; subprocess.run([\"true\"]); json.loads(\"x\")'",
                 "python3 -c 'exec(compile(\"1 / 0\", \"/absent/job.py\", \"exec\"))'",
+                // GNU parallel probes for the maximum length of a command line.
+                "perl -e 'system(\"true\", 1 x 200_000); system(\"true\", 1); exit 1'",
+                "flock own-lock flock --nonblock own-lock true",
                 "perl -e 'use POSIX; die \"bad record\"'",
                 "echo 'class A { void main() { Integer.parseInt(\"x\"); } }' >A.java; $TEST_JAVA A.java"
             })
@@ -141,6 +150,9 @@ class TaskDefectsTest {
                 "echo x 2>/dev/null >/dev/full",
                 "ulimit -v 200000; perl -e '$n = 1 << 30; $x = 1 x $n' 2>/dev/null",
                 "ulimit -n 20; perl -e 'open($f[$_], \"/dev/null\") or exit 1 for 1..30'",
+                "cat /dev/shm/absent/table",
+                "flock $0/lock flock --nonblock $0/lock true",
+                "flock $0/lock flock --timeout 0.1 $0/lock true",
                 "cat /proc/self/mem 2>/dev/null",
                 "perl -MSocket -e 'socket(S, AF_INET, SOCK_STREAM, 0); bind(S, sockaddr_in(0, INADDR_LOOPBACK)); socket(C, AF_INET, SOCK_STREAM, 0); connect(C, getsockname(S)) or exit 1'",
                 "$TEST_JAVA -Xmx1000t -version"
@@ -163,19 +175,74 @@ class TaskDefectsTest {
                 .isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"rm table", ": >table"})
-    void failsJobIfAFileHasChangedSinceASuccessfulRun(String change) throws Exception {
-        Files.writeString(directory.resolve("table"), "row\n");
-        Command command = createScript("cd $0; test -s tab'le' && echo row");
+    /** Runs {@code change} in {@code $0} after each success of {@code script}. */
+    private boolean isExcludedAfterChange(String script, String change) throws Exception {
+        Command command = createScript(script + " && echo row");
         String path = directory.toString();
+        return isExcluded(
+                (_, lines) ->
+                        lines.pipe(command, line -> line).filter(_ -> runScript(path, change)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '#',
+            value = {
+                "cd $0; test -s tab'le' # rm table",
+                "cd $0; test -s tab'le' # : >table",
+                "ln -s $0/table link; test -s link # : >table",
+                "ln -s $0 link; ln -s link/table other; grep -q row other; status=$?; rm other; test $status = 0 # : >table",
+                "find $0/volume -type f | xargs -r cat | grep -q row # rm volume/data/table"
+            })
+    void failsJobIfAFileHasChangedSinceASuccessfulRun(String script, String change)
+            throws Exception {
+        Files.writeString(directory.resolve("table"), "row\n");
+        Files.writeString(
+                Files.createDirectories(directory.resolve("volume/data")).resolve("table"),
+                "row\n");
+
+        assertThat(isExcludedAfterChange(script, change)).isFalse();
+    }
+
+    @Test
+    void failsJobIfAnotherBranchHasSucceededWithATruncatedFile() throws Exception {
+        branchNames = List.of("intact", "other", "failing");
+        Files.writeString(directory.resolve("table"), "intact\nother\nfailing\n");
 
         assertThat(
-                        isExcluded(
-                                (_, lines) ->
-                                        lines.pipe(command, line -> line)
-                                                .filter(_ -> runScript(path, change))))
+                        isExcludedAfterChange(
+                                "grep -q $name $0/table",
+                                "grep -q intact table && echo other >table"))
                 .isFalse();
+    }
+
+    /** Each JVM examines the counter files of the others, which come and go. */
+    @Test
+    void disregardsThePerformanceCountersOfOtherJvms() throws Exception {
+        Path counterDirectory = Files.createTempDirectory(Path.of("/tmp"), "hsperfdata_");
+        Path file = Files.createFile(counterDirectory.resolve("1"));
+        try {
+            assertThat(
+                            isExcludedAfterChange(
+                                    "cat " + file + "; test $name = intact", "echo >" + file))
+                    .isTrue();
+        } finally {
+            Files.delete(file);
+            Files.delete(counterDirectory);
+        }
+    }
+
+    @Test
+    void failsJobIfTheCommandUsesAServerOnAUnixSocket() throws Exception {
+        try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+            server.bind(UnixDomainSocketAddress.of(directory.resolve("server")));
+
+            assertThat(
+                            isExcludedAfterChange(
+                                    "perl -MSocket -e 'socket(S, AF_UNIX, SOCK_STREAM, 0); connect(S, sockaddr_un(\"$ARGV[0]/server\")) or exit 1' $0",
+                                    "rm server"))
+                    .isFalse();
+        }
     }
 
     private static boolean runScript(String workingDirectory, String script) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A traced script behaves like an untraced one. */
 @Timeout(60)
@@ -65,9 +66,12 @@ class TracerTest {
                 "perl -e 'print syscall(101, 0, 0, 0, 0)'",
                 // PTRACE_SEIZE of a child that has started, and is blocked.
                 "perl -e '$pid = fork or sleep 60, exit; select(undef, undef, undef, 0.2); print syscall(101, 0x4206, $pid, 0, 0); kill 9, $pid'",
+                // The same in a PID namespace, where the machine permits one.
+                "unshare --map-root-user --pid --fork perl -e '$pid = fork or sleep 60, exit; select(undef, undef, undef, 0.2); print syscall(101, 0x4206, $pid, 0, 0)'; true",
                 // As in a leak sanitizer, a child with CLONE_UNTRACED attaches to its parent.
                 "perl -e '$pid = $$; syscall(157, 0x59616d61, -1); if (syscall(56, 0x800011, 0, 0, 0, 0)) { wait } else { print syscall(101, 0x4206, $pid + 0, 0, 0) }'",
                 "cp /bin/grep .; chmod u+s grep; ./grep -E 'TracerPid|NoNewPrivs|Seccomp' /proc/self/status",
+                "cp /bin/sh .; chmod u+s sh; printf '#!./sh\\ngrep TracerPid /proc/$$/status' >script; chmod +x script; ./script",
                 "perl -e '$parameters = \"\\0\" x 120; print syscall(425, 1, $parameters) < 0'"
             })
     void signalTracerDoesNotObstruct(String script) throws Exception {
@@ -76,6 +80,19 @@ class TracerTest {
 
         assertThat(result.output()).isEqualTo(scripts.runUntraced(script).output());
         assertThat(result.exit().status()).isZero();
+    }
+
+    /** strace first tests ptrace on a child of its own. */
+    @Test
+    @ExpectedToFail("Detaching from every blocked process would interrupt its system call.")
+    void signalTracerReleasesTheTargetOfALaterPtraceCall() throws Exception {
+        String script =
+                "perl -e '$pid = fork or sleep 60, exit; select(undef, undef, undef, 0.01) until `cat /proc/$pid/stat` =~ /\\) S/; syscall(101, 2, 0, 0, 0); print syscall(101, 0x4206, $pid, 0, 0); kill 9, $pid'";
+
+        Result result =
+                scripts.traceScript(script, _ -> CommandObserver.createSignalTracer(null)).result();
+
+        assertThat(result.output()).isEqualTo("0");
     }
 
     /** As on AArch64. */

@@ -1,0 +1,21 @@
+# The comparison with a control misses faults of shared files, and doubts ordinary tools
+
+- Found by: an independent tester (a model) of [the exclusion rule](machine-faults-exclude-healthy-branches.md), on a cluster.
+- Symptom: Jobs completed without healthy samples after each of the first six faults below. The last two tools made a damaged sample fail its job, unlike in 0.5.0.
+
+  | Trigger | Cause | Fix |
+  | --- | --- | --- |
+  | A truncated reference that the script has linked into its working directory | Own paths were not compared. | Own links are followed. |
+  | A deleted reference in `/dev/shm` | All of `/dev` was exempt. | `/dev/shm` counts. |
+  | An empty mount point, and a glob or `find` | The failed run made no call for the file. | A control's file that is absent below a listed directory is a doubt. |
+  | A stopped server on a Unix socket | Only IP addresses counted. | An existing socket counts, except those of the C library. |
+  | Another process holds a shared file's lock | EAGAIN is routine. | A failed lock outside the working directory is a doubt. |
+  | Another sample succeeds with the remainder of a truncated reference | Each success replaced the baseline. | A file that has shrunk keeps its earlier status. |
+  | A JVM | It examines the `hsperfdata` files of other JVMs. | They are ignored, as for reuse. |
+  | GNU parallel | It probes for E2BIG. | That error is routine. |
+
+- Cost: With `--max-failed-branches`, one `lstat` per component of a path in the working directory. Not measured.
+- Open: A baseline is local to its worker. If a shared file is truncated and every worker with a control is then revoked, the new workers exclude healthy samples.
+  Demanding a live control would let a revocation fail a job with a damaged sample. The fix is to send a baseline's file sizes through the leader.
+- Open: `parallel --halt now` kills its other jobs after a timed wait, which looks like a timeout. A damaged sample then fails the job.
+- Test: `TaskDefectsTest`
