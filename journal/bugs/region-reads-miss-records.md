@@ -9,7 +9,7 @@ Found by independent testers (models) of input formats, of the known issues and 
 | An index of `tabix -s1 -b2 -e2` hid deletions | The index's preset was ignored. | The file is scanned. |
 | `chr7` for `7`, or `7:5000`, gave no records | A header without contigs was not checked, and any text was a contig's name. | The index's names are used. A known contig with an invalid range always fails. |
 | A BED interval of length 0 selected nothing | `Regions` dropped it. | It selects what spans it, as in samtools. |
-| A masked reference gave wrong bases | Without a checksum in the slice or the header, only the length was compared. | The job fails, and names `samtools reheader`. |
+| A masked reference gave wrong bases | Without a checksum in the slice or the header, only the length was compared. | The job fails, and names `samtools view -C -T`. It first named `samtools reheader`, whose version 1.16 corrupts a file of htsjdk 5. |
 
 Valid input was refused too: the empty gzip blocks of htsjdk 5, indexes that the glob's text does not predict, lists in GTF attributes, and `sample.sam.bam` in SQL.
 A GTF value was cut at a quote before `#`.

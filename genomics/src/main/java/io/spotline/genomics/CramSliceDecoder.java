@@ -287,7 +287,7 @@ final class CramSliceDecoder {
                 if (contigLine.findValue("M5").isEmpty()) {
                     contig.checkLength();
                     throw new MalformedRecordException(
-                            "cannot verify the reference %s: neither this slice nor the header's contig %s has an MD5. If the file was written with that reference, add the M5 values of samtools dict with samtools reheader"
+                            "cannot verify the reference %s: neither this slice nor the header's contig %s has an MD5. If the file was written with that reference, rewrite it with samtools view -C -T REFERENCE, which adds the M5 values"
                                     .formatted(fasta.getUri(), contigLine.getValue("SN")));
                 }
                 contig.verifyChecksum();

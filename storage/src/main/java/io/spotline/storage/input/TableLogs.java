@@ -25,7 +25,8 @@ final class TableLogs {
     static void checkFiles(ObjectStore store, String glob, List<String> fileUris)
             throws IOException {
         SortedSet<String> logUris = new TreeSet<>();
-        for (String uri : fileUris) {
+        boolean isFirstFile = true;
+        for (String uri : new TreeSet<>(fileUris)) {
             if (!uri.endsWith(".parquet")
                     || LOG_DIRECTORIES.stream().anyMatch(name -> uri.contains("/" + name))) {
                 continue;
@@ -34,11 +35,14 @@ final class TableLogs {
                     index > uri.indexOf("//") + 1;
                     index = uri.lastIndexOf('/', index - 1)) {
                 String directoryUri = uri.substring(0, index + 1);
-                // A table can have thousands of partition directories, and none has a log.
-                if (!directoryUri.substring(uri.lastIndexOf('/', index - 1)).contains("=")) {
+                // A table can have thousands of partition directories, and none has a log. The
+                // first file reveals a table whose own name has the form key=value.
+                if (isFirstFile
+                        || !directoryUri.substring(uri.lastIndexOf('/', index - 1)).contains("=")) {
                     LOG_DIRECTORIES.forEach(name -> logUris.add(directoryUri + name));
                 }
             }
+            isFirstFile = false;
         }
         ConcurrentLookups.lookUpAll(List.copyOf(logUris), logUri -> checkLog(store, glob, logUri));
     }

@@ -1,8 +1,10 @@
 package io.spotline.storage.object;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Recognizes the indexes and checksums that tools write beside a data file. */
 public final class IndexFiles {
@@ -39,15 +41,23 @@ public final class IndexFiles {
 
     /** Returns whether {@code uri} names an index or checksum of one of {@code inputUris}. */
     public static boolean isIndexOfInput(String uri, Set<String> inputUris) {
+        return findIndexedUri(uri, inputUris).isPresent();
+    }
+
+    /** Returns the one of {@code inputUris} whose index or checksum {@code uri} names. */
+    public static Optional<String> findIndexedUri(String uri, Set<String> inputUris) {
         int periodIndex = uri.lastIndexOf('.');
         String extension = uri.substring(periodIndex + 1);
         if (periodIndex < 0 || !EXTENSIONS.contains(extension)) {
-            return false;
+            return Optional.empty();
         }
         String stem = uri.substring(0, periodIndex);
-        return inputUris.contains(stem)
-                || (extension.equals("bai") && inputUris.contains(stem + ".bam"))
-                || (extension.equals("crai") && inputUris.contains(stem + ".cram"))
-                || (extension.equals("csi") && inputUris.contains(stem + ".bam"));
+        String replacedExtension =
+                switch (extension) {
+                    case "bai", "csi" -> ".bam";
+                    case "crai" -> ".cram";
+                    default -> "";
+                };
+        return Stream.of(stem, stem + replacedExtension).filter(inputUris::contains).findFirst();
     }
 }

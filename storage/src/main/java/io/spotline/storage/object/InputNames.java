@@ -17,6 +17,11 @@ public final class InputNames {
         AMBIGUOUS
     }
 
+    private static final String TEMPORARY_EXTENSION =
+            "\\.(tmp|_COPYING_|partial|filepart|crdownload|inprogress)";
+    // A writer can fill "day=2.tmp", and then rename it to "day=2".
+    private static final Pattern STAGED_PARTITION_NAME =
+            Pattern.compile("[^=]*=.+" + TEMPORARY_EXTENSION);
     private static final Pattern AUXILIARY_DIRECTORY_NAME =
             Pattern.compile("_(parts|temporary|te?mp|_MACOSX)");
     private static final Pattern AUXILIARY_NAME =
@@ -24,7 +29,9 @@ public final class InputNames {
                     AUXILIARY_DIRECTORY_NAME
                             + "|_(SUCCESS|FAILED|manifest\\.json|metadata|common_metadata)"
                             + "|Thumbs\\.db|desktop\\.ini|~\\$.*"
-                            + "|.*(~|_\\$folder\\$|\\.(tmp|_COPYING_|partial|filepart|crdownload|inprogress))");
+                            + "|.*(~|_\\$folder\\$|"
+                            + TEMPORARY_EXTENSION
+                            + ")");
 
     // The segments that select such names on purpose, as "_old" and "*.tmp" do.
     private final List<GlobPattern> explicitPatterns;
@@ -65,8 +72,11 @@ public final class InputNames {
         if (AUXILIARY_DIRECTORY_NAME.matcher(name).matches()) {
             return Kind.AUXILIARY;
         }
-        // A partition directory can have any value.
-        return name.contains("=") || classifyName(name) == Kind.DATA ? Kind.DATA : Kind.AMBIGUOUS;
+        boolean isData =
+                name.contains("=")
+                        ? !STAGED_PARTITION_NAME.matcher(name).matches()
+                        : classifyName(name) == Kind.DATA;
+        return isData ? Kind.DATA : Kind.AMBIGUOUS;
     }
 
     private static Kind classifyName(String name) {

@@ -3,6 +3,7 @@ package io.spotline.storage.output;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.object.ContentCheck;
+import io.spotline.storage.object.IndexFiles;
 import io.spotline.storage.object.LocalFiles;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
@@ -13,25 +14,35 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Uploads local files, several at a time. */
 public final class DirectoryUploader {
-    /** A manifest or a marker states that its directory is complete. */
+    /**
+     * A reader distrusts an index that is older than its file. A manifest or a marker states that
+     * its directory is complete.
+     */
     private enum Phase {
         DATA,
+        CURRENT_INDEXES,
         MANIFESTS,
         SUCCESS_MARKERS
     }
 
     private static final int COMPARISON_BUFFER_BYTES = 64 << 10;
+    // The tolerance of region reads.
+    private static final Duration MIN_STALE_INDEX_AGE = Duration.ofSeconds(1);
 
     private final ObjectStore store;
     private final String sourcePrefix;
@@ -83,9 +94,13 @@ public final class DirectoryUploader {
 
     private void uploadFiles(List<ObjectInfo> files, Consumer<ObjectInfo> onUploaded)
             throws IOException {
+        Set<String> uris = files.stream().map(ObjectInfo::uri).collect(Collectors.toSet());
+        Map<Phase, List<ObjectInfo>> filesByPhase = new EnumMap<>(Phase.class);
         for (ObjectInfo file : files) {
             LocalFiles.checkRegularFile(file);
-            if (selectPhase(file) == Phase.MANIFESTS) {
+            Phase phase = selectPhase(file, uris);
+            filesByPhase.computeIfAbsent(phase, _ -> new ArrayList<>()).add(file);
+            if (phase == Phase.MANIFESTS) {
                 String outputUri = getParentUri(file.uri());
                 Optional<OutputManifest> manifest = OutputManifest.findManifest(store, outputUri);
                 if (manifest.isPresent()) {
@@ -96,9 +111,9 @@ public final class DirectoryUploader {
         }
         checkWritable(files);
         List<DestinationClaim> claims = acquireClaims(files);
-        for (Phase phase : Phase.values()) {
+        for (List<ObjectInfo> phaseFiles : filesByPhase.values()) {
             ParallelTransfers.transferAll(
-                    files.stream().filter(file -> selectPhase(file) == phase).toList(),
+                    phaseFiles,
                     file -> {
                         uploadFile(file);
                         if (!store.headObject(file.uri()).equals(file)) {
@@ -256,11 +271,20 @@ public final class DirectoryUploader {
                 });
     }
 
-    private static Phase selectPhase(ObjectInfo file) {
+    private Phase selectPhase(ObjectInfo file, Set<String> uris) throws IOException {
         return switch (StorageUris.getFileName(file.uri())) {
             case OutputLayout.MANIFEST_NAME -> Phase.MANIFESTS;
             case OutputExporter.SUCCESS_MARKER_NAME -> Phase.SUCCESS_MARKERS;
-            default -> Phase.DATA;
+            default -> isCurrentIndex(file.uri(), uris) ? Phase.CURRENT_INDEXES : Phase.DATA;
         };
+    }
+
+    /** A later upload would make a stale index look current. */
+    private boolean isCurrentIndex(String uri, Set<String> uris) throws IOException {
+        Optional<String> dataUri = IndexFiles.findIndexedUri(uri, uris);
+        return dataUri.isPresent()
+                && store.readModificationTime(uri)
+                        .plus(MIN_STALE_INDEX_AGE)
+                        .isAfter(store.readModificationTime(dataUri.get()));
     }
 }
