@@ -57,38 +57,33 @@ final class GraphKeyedDataset<K, T> implements KeyedDataset<K, T> {
 
     @Override
     public KeyedDataset<K, T> withUnchangedKeys() {
-        KeyedDataset<K, T> unchanged =
-                getRecords()
-                        .addShuffle(
-                                "withUnchangedKeys",
-                                getKeyDefinition(),
-                                /* hasUnchangedKeys= */ true)
-                        .addFunctions(shuffle.functions.toArray());
-        return isBroadcast ? unchanged.broadcast() : unchanged;
+        return addDerivedShuffle(
+                "withUnchangedKeys", key.valueOrder(), /* hasUnchangedKeys= */ true);
     }
 
     @Override
     public <O> KeyedDataset<K, T> orderValuesBy(
             Class<O> orderType, Function<? super T, ? extends O> getOrder) {
-        return addValueOrder(getKeyDefinition(), orderType, getOrder);
+        return addDerivedShuffle(
+                        "orderValuesBy",
+                        new KeyDefinition.ValueOrder<O, T>(Graph.wrapType(orderType), getOrder),
+                        ((Operation.Shuffle) shuffle.operation).hasUnchangedKeys())
+                .addFunctions(getOrder);
     }
 
-    /** {@code newKey} must give the keys of this dataset. */
-    <O> GraphKeyedDataset<K, T> addValueOrder(
-            KeyDefinition<K, T> newKey,
-            Class<O> orderType,
-            Function<? super T, ? extends O> getOrder) {
-        KeyDefinition.ValueOrder<O, T> order =
-                new KeyDefinition.ValueOrder<>(Graph.wrapType(orderType), getOrder);
-        GraphKeyedDataset<K, T> ordered =
+    /** Adds another shuffle of the same records by the same key function. */
+    private GraphKeyedDataset<K, T> addDerivedShuffle(
+            String kind, KeyDefinition.@Nullable ValueOrder<?, T> order, boolean hasUnchangedKeys) {
+        KeyCalls<K, T> calls = createKeyCalls();
+        GraphKeyedDataset<K, T> derived =
                 getRecords()
                         .addShuffle(
-                                "orderValuesBy",
-                                newKey.withValueOrder(order),
-                                ((Operation.Shuffle) shuffle.operation).hasUnchangedKeys())
-                        .addFunctions(shuffle.functions.toArray())
-                        .addFunctions(getOrder);
-        return isBroadcast ? ordered.broadcast() : ordered;
+                                kind,
+                                calls.createDefinition().withValueOrder(order),
+                                hasUnchangedKeys)
+                        .addFunctions(shuffle.functions.toArray());
+        derived.shuffle.keyCalls = calls;
+        return isBroadcast ? derived.broadcast() : derived;
     }
 
     @Override

@@ -30,6 +30,15 @@ final class KeyCalls<K, T> {
                     ? SideOutputCollector.callIgnoringCounts(() -> getKey.apply(record))
                     : getKey.apply(record);
         }
+
+        /** Wraps the unboxed variant of {@code getKey}, so that it counts like this function. */
+        ToLongFunction<T> wrapLongKey(ToLongFunction<? super T> getLongKey) {
+            return record ->
+                    isRepetition
+                            ? SideOutputCollector.callIgnoringCounts(
+                                    () -> getLongKey.applyAsLong(record))
+                            : getLongKey.applyAsLong(record);
+        }
     }
 
     private final Graph graph;
@@ -39,7 +48,8 @@ final class KeyCalls<K, T> {
 
     KeyCalls(Graph graph, Node shuffle, KeyDefinition<K, T> key) {
         this.graph = graph;
-        this.shuffle = shuffle;
+        // A shuffle of orderValuesBy or withUnchangedKeys has the function of an earlier one.
+        this.shuffle = shuffle.keyCalls == null ? shuffle : shuffle.keyCalls.shuffle;
         this.key = key;
         function = new KeyFunction<>(key.getKey());
     }
@@ -72,7 +82,14 @@ final class KeyCalls<K, T> {
      * planning.
      */
     KeyDefinition<K, T> createDefinition() {
-        return KeyDefinition.defineKey(key.recordType(), key.keyType(), function, key.isHashed());
+        ToLongFunction<? super T> getLongKey = key.getLongKey();
+        return new KeyDefinition<>(
+                key.recordType(),
+                key.keyType(),
+                function,
+                getLongKey == null ? null : function.wrapLongKey(getLongKey),
+                key.isHashed(),
+                key.valueOrder());
     }
 
     /** Call in a task. */

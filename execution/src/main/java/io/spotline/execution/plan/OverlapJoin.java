@@ -155,16 +155,11 @@ record OverlapJoin<T, U, R>(
 
     /** {@link #cutLeaves} makes the counted call of {@code getStart}. */
     private <K> KeyedDataset<K, U> sortRows(GraphKeyedDataset<K, U> right) {
-        KeyCalls<K, U> calls = right.createKeyCalls();
-        GraphKeyedDataset<K, U> sorted =
-                right.addValueOrder(
-                        calls.createDefinition(),
-                        Long.class,
-                        row ->
-                                SideOutputCollector.callIgnoringCounts(
-                                        () -> rightSide.getStart.applyAsLong(row)));
-        sorted.shuffle.keyCalls = calls;
-        return sorted;
+        return right.orderValuesBy(
+                Long.class,
+                row ->
+                        SideOutputCollector.callIgnoringCounts(
+                                () -> rightSide.getStart.applyAsLong(row)));
     }
 
     private <K, V> KeyedDataset<K, V> keyByRow(

@@ -27,6 +27,9 @@ class KeyCallsTest {
         BROADCAST_JOIN,
         DISTINCT_ESTIMATE,
         QUANTILES,
+        ORDERED_VALUES,
+        ORDERED_QUANTILES,
+        UNCHANGED_KEYS,
         OVERLAP_LEFT,
         BROADCAST_OVERLAP_LEFT,
         OVERLAP_RIGHT,
@@ -44,6 +47,9 @@ class KeyCallsTest {
                 case QUANTILES ->
                         keyed.estimateQuantilesByKey(
                                 Long::doubleValue, List.of(0.5), Long.class, (key, _) -> key);
+                case ORDERED_VALUES -> orderValues(keyed).getValues();
+                case ORDERED_QUANTILES -> QUANTILES.addOperator(pipeline, orderValues(keyed));
+                case UNCHANGED_KEYS -> COUNT.addOperator(pipeline, keyed.withUnchangedKeys());
                 case OVERLAP_LEFT -> OverlapJoinTest.joinPoints(keyed, other, Long::sum);
                 case BROADCAST_OVERLAP_LEFT ->
                         OverlapJoinTest.joinPoints(keyed, other.broadcast(), Long::sum);
@@ -85,6 +91,21 @@ class KeyCallsTest {
                 });
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void countsOnceIfBranchesReadTheDatasetAndItsOrderedValues(Reader reader) throws Exception {
+        assertCountsOnce(
+                (pipeline, keyed) -> {
+                    KeyedDataset<Long, Long> ordered = orderValues(keyed);
+                    readInBranches(
+                            pipeline,
+                            keyed,
+                            (_, shared) ->
+                                    reader.addOperator(pipeline, shared)
+                                            .union(reader.addOperator(pipeline, ordered)));
+                });
+    }
+
     @Test
     void countsOnceIfBranchesOrderTheValues() throws Exception {
         assertCountsOnce(
@@ -111,6 +132,10 @@ class KeyCallsTest {
                 };
 
         assertThat(countCalls(job)).isEqualTo(3);
+    }
+
+    private static KeyedDataset<Long, Long> orderValues(KeyedDataset<Long, Long> keyed) {
+        return keyed.orderValuesBy(Long.class, number -> -number);
     }
 
     private static void readInBranches(
