@@ -6,6 +6,8 @@ Found by an independent tester (a model) of the known issues. Fixed for volumes 
 - **Cause:** `MountTable.findBareMountPoint` was called only for jobs of releases before 0.4.0.
 - **Fix:** Every job stalls before its output's marker is created, until the volume is mounted. A glob is refused if a listing is at or under such a mount point, or includes it.
   An entry with `noauto` does not count.
-- **Cost:** Two small files are read per listing pass. Most directories are resolved only if a listed volume is not mounted.
-- **Limit:** Nothing tells a bare mount point outside `/etc/fstab` from an empty directory.
+- **Second find:** An independent tester (a model) of the fix showed that `**` still omitted a volume behind a link in its tree, or whose entry has a link or an octal escape other than `\040`.
+  The check now covers the links that the listing follows, and resolves and decodes the entry.
+- **Cost:** Two small files are read per listing pass. Only if a listed volume is not mounted, most directories are resolved, and the tree of `**` is listed once more.
+- **Limit:** Nothing tells a bare mount point outside `/etc/fstab` from an empty directory. `DIRECTORY/*/NAME` omits a volume whose mount point does not exist.
 - **Tests:** `MarkerCreatorTest.requiresTheConfiguredVolumeOfAJobWithoutParts`, `UnmountedVolumeTest`, `MountTableTest`

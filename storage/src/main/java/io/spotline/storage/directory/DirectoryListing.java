@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Lists a directory tree in the order and with the paging of S3. Follows symbolic links. */
 public final class DirectoryListing {
@@ -28,6 +29,24 @@ public final class DirectoryListing {
      */
     public static ListPage listPage(
             String prefix, boolean recursive, String startAfter, int maxCount) throws IOException {
+        return listPage(prefix, recursive, startAfter, maxCount, _ -> {});
+    }
+
+    /** Returns the URIs of the links to directories that a recursive listing follows. */
+    public static List<String> listFollowedLinks(String prefix) throws IOException {
+        List<String> uris = new ArrayList<>();
+        ListPage _ = listPage(prefix, /* recursive= */ true, "", Integer.MAX_VALUE, uris::add);
+        uris.removeIf(uri -> !Files.isSymbolicLink(StorageUris.getPath(uri)));
+        return uris;
+    }
+
+    private static ListPage listPage(
+            String prefix,
+            boolean recursive,
+            String startAfter,
+            int maxCount,
+            Consumer<String> subdirectoryListener)
+            throws IOException {
         // A directory sorts as "name/". It is queued as "name", which sorts earlier, and queued
         // again once its type is known, so that only the entries of this page need a stat call.
         PriorityQueue<String> pendingUris = new PriorityQueue<>(StorageUris.NAME_ORDER);
@@ -46,6 +65,7 @@ public final class DirectoryListing {
             boolean isAfterStart = StorageUris.NAME_ORDER.compare(uri, startAfter) > 0;
             if (uri.endsWith("/")) {
                 if (recursive && !isLinkCycle(path)) {
+                    subdirectoryListener.accept(uri);
                     addChildren(uri, prefix, startAfter, pendingUris, undecodableUris);
                 } else if (!recursive && isAfterStart) {
                     directoryUris.add(uri);

@@ -1,5 +1,6 @@
 package io.spotline.storage.input;
 
+import io.spotline.storage.directory.DirectoryListing;
 import io.spotline.storage.directory.DirectoryObjectStore;
 import io.spotline.storage.directory.LocalInputs;
 import io.spotline.storage.manifest.OutputLayout;
@@ -36,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,8 +198,16 @@ public final class Globs {
     }
 
     private void checkConfiguredVolumes(String glob, MountTable mounts) throws IOException {
-        List<String> treePrefixes = new ArrayList<>();
+        if (mounts.readInactiveMountPoints().isEmpty()) {
+            return;
+        }
+        List<String> linkUris = new ArrayList<>();
         for (String prefixUri : recursivePrefixUris) {
+            linkUris.addAll(DirectoryListing.listFollowedLinks(prefixUri));
+        }
+        List<String> treePrefixes = new ArrayList<>();
+        for (String prefixUri :
+                Stream.concat(recursivePrefixUris.stream(), linkUris.stream()).toList()) {
             int nameIndex = prefixUri.lastIndexOf('/') + 1;
             String directoryUri = prefixUri.substring(0, nameIndex);
             for (String uri : List.of(directoryUri, StorageUris.resolveLinks(directoryUri))) {
@@ -208,7 +218,9 @@ public final class Globs {
         }
         Optional<Path> point =
                 mounts.findBareMountPoint(
-                        listedDirectoryUris.stream().map(StorageUris::getPath).toList(),
+                        Stream.concat(listedDirectoryUris.stream(), linkUris.stream())
+                                .map(StorageUris::getPath)
+                                .toList(),
                         treePrefixes);
         if (point.isPresent()) {
             throw new IllegalArgumentException(

@@ -10,11 +10,16 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Two files in the format of fstab(5): the volumes that should be mounted, and those that are. */
 public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
     public static final MountTable SYSTEM =
             new MountTable(Path.of("/etc/fstab"), Path.of("/proc/self/mounts"));
+
+    // ASCII without NUL, which no path has.
+    private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\(?!000)([01][0-7]{2})");
 
     /**
      * Returns a configured mount point that contains {@code path}, if its volume is not mounted.
@@ -23,10 +28,7 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
         Path target = StagingDirectory.resolveTarget(path);
         List<Path> activePoints = readActiveMountPoints();
         for (Path configuredPoint : readConfiguredMountPoints()) {
-            // A lookup on an unrelated volume could block on its file server.
-            if (activePoints.stream()
-                    .filter(configuredPoint::startsWith)
-                    .allMatch(active -> path.startsWith(active) || target.startsWith(active))) {
+            if (sharesVolumes(configuredPoint, List.of(path, target), activePoints)) {
                 Path point = StagingDirectory.resolveTarget(configuredPoint);
                 if (target.startsWith(point)
                         && activePoints.stream()
@@ -47,15 +49,20 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
      */
     public Optional<Path> findBareMountPoint(
             Collection<Path> directories, Collection<String> treePrefixes) throws IOException {
-        List<Path> inactivePoints = new ArrayList<>(readConfiguredMountPoints());
-        inactivePoints.removeAll(readActiveMountPoints());
-        if (inactivePoints.isEmpty()) {
-            return Optional.empty();
-        }
+        List<Path> activePoints = readActiveMountPoints();
         List<Path> paths = new ArrayList<>(directories);
-        inactivePoints.stream()
-                .filter(point -> treePrefixes.stream().anyMatch(point.toString()::startsWith))
-                .forEach(paths::add);
+        for (Path point : readInactiveMountPoints()) {
+            for (String prefix : treePrefixes) {
+                if (point.toString().startsWith(prefix)
+                        || (sharesVolumes(point, List.of(Path.of(prefix)), activePoints)
+                                && StagingDirectory.resolveTarget(point)
+                                        .toString()
+                                        .startsWith(prefix))) {
+                    paths.add(point);
+                    break;
+                }
+            }
+        }
         for (Path path : paths) {
             Optional<Path> point = findBareMountPoint(path);
             if (point.isPresent()) {
@@ -63,6 +70,16 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
             }
         }
         return Optional.empty();
+    }
+
+    /**
+     * Returns whether each mounted volume above {@code point} contains one of {@code paths}. A
+     * lookup on an unrelated volume could block on its file server.
+     */
+    private static boolean sharesVolumes(Path point, List<Path> paths, List<Path> activePoints) {
+        return activePoints.stream()
+                .filter(point::startsWith)
+                .allMatch(active -> paths.stream().anyMatch(path -> path.startsWith(active)));
     }
 
     /** Describes a result of {@link #findBareMountPoint(Path)} for an error message. */
@@ -73,6 +90,13 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
 
     public List<Path> readActiveMountPoints() throws IOException {
         return readMountPoints(activeMountsFile, _ -> true);
+    }
+
+    /** Resolves no links, so a result can be another path of a mounted volume. */
+    public List<Path> readInactiveMountPoints() throws IOException {
+        List<Path> points = new ArrayList<>(readConfiguredMountPoints());
+        points.removeAll(readActiveMountPoints());
+        return points;
     }
 
     /** Omits the volumes that are mounted only on request. */
@@ -93,8 +117,17 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
                 .map(line -> line.strip().split("\\s+", -1))
                 .filter(fields -> fields.length > 1 && !fields[0].startsWith("#"))
                 .filter(isSelected)
-                .map(fields -> Path.of(fields[1].replace("\\040", " ")))
+                .map(fields -> Path.of(decodeEscapes(fields[1])))
                 .filter(point -> point.isAbsolute() && point.getNameCount() > 0)
                 .toList();
+    }
+
+    private static String decodeEscapes(String field) {
+        return OCTAL_ESCAPE
+                .matcher(field)
+                .replaceAll(
+                        escape ->
+                                Matcher.quoteReplacement(
+                                        Character.toString(Integer.parseInt(escape.group(1), 8))));
     }
 }

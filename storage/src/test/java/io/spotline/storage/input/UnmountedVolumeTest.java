@@ -24,6 +24,13 @@ class UnmountedVolumeTest {
                 Files.createDirectories(directory.resolve("data/one/a")).resolve("x.txt"), "x");
         Path barePoint = Files.createDirectory(directory.resolve("data/two")).toRealPath();
         Files.createSymbolicLink(directory.resolve("link"), barePoint.getParent());
+        Path inputDirectory = Files.createDirectory(directory.resolve("inputs"));
+        Files.createSymbolicLink(inputDirectory.resolve("one"), barePoint.resolveSibling("one"));
+        Files.createSymbolicLink(inputDirectory.resolve("two"), barePoint);
+        Files.createSymbolicLink(inputDirectory.resolve("outer"), directory);
+        Files.createSymbolicLink(
+                Files.createDirectory(directory.resolve("project")).resolve("data"),
+                barePoint.getParent());
         mounts =
                 new MountTable(
                         Files.writeString(
@@ -34,7 +41,15 @@ class UnmountedVolumeTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"data/*/*/x.txt", "data/*/a/x.txt", "data/**", "link/**.txt", "data/two/*"})
+            strings = {
+                "data/*/*/x.txt",
+                "data/*/a/x.txt",
+                "data/**",
+                "link/**.txt",
+                "data/two/*",
+                "inputs/**",
+                "project/**/x.txt"
+            })
     void refusesAGlobUntilItsVolumeIsMounted(String pattern) throws IOException {
         assertThatThrownBy(() -> expandGlob(pattern))
                 .isInstanceOf(IllegalArgumentException.class)
@@ -46,9 +61,19 @@ class UnmountedVolumeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"data/one/**", "data/o**", "data/o*/a/*", "data/*.txt"})
+    @ValueSource(strings = {"data/one/**", "data/o**", "data/o*/a/*", "data/*.txt", "inputs/o**"})
     void acceptsAGlobBesideTheVolume(String pattern) {
         assertThatCode(() -> expandGlob(pattern)).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"link/two", "data/t\\167o"})
+    void resolvesLinksAndEscapesInAMountPoint(String point) throws IOException {
+        Files.writeString(
+                mounts.configuredMountsFile(), "/dev/sdb " + directory + "/" + point + " ext4");
+
+        assertThatThrownBy(() -> expandGlob("data/**"))
+                .hasMessageContaining("two, which is not mounted");
     }
 
     private void expandGlob(String pattern) throws IOException {
