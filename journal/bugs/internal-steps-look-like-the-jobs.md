@@ -16,4 +16,5 @@ Found by independent testers (models) of the data path and of the core. Fixed. N
 - **Options for branches:** Counting in the first branch fails if that one is cached, excluded or does not read the dataset. Refusing the counter would break jobs with one reader.
 - **Costs, not measured:** `distinct()` shuffles key and record for such a type. A job with counters stores a shared keyed dataset once more if something else reads it too,
   and each repeated call sets a thread-local twice. So does `overlapJoin` once per right record, in every job.
-- **Earlier plans** keep their stages, so an unfinished job of 0.5.0 keeps its `distinct()`, its fused join and its counts per branch.
+- **Earlier plans** keep their stages, so an unfinished job of 0.5.0 keeps its fused join and its counts per branch.
+  It also kept the old `distinct()` after its restart, until the tester of the fix upgraded one. No stage depends on that choice, so all plans get the new one (`RestartedDistinctTest`).

@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A dataset as a node of a {@link Graph}. */
 final class GraphDataset<T> implements Dataset<T> {
-    // The shuffles of earlier plans have only the keys.
-    private static final int MIN_DISTINCT_RECORDS_PLAN_VERSION = 6;
 
     // Transient, so that the digest of a function that captures a dataset omits the graph.
     final transient Graph graph;
@@ -246,8 +244,7 @@ final class GraphDataset<T> implements Dataset<T> {
     public Dataset<T> distinct() {
         KeyDefinition<T, T> key = KeyDefinition.defineKey(type, type, record -> record, true);
         Aggregation<T, T, ?, T> aggregation =
-                graph.planVersion >= MIN_DISTINCT_RECORDS_PLAN_VERSION
-                                && Codecs.hasLossyKeyEncoding(type)
+                Codecs.hasLossyKeyEncoding(type)
                         ? Aggregation.defineReduce(key, (first, _) -> first)
                         : Aggregation.defineDistinct(key);
         return addShuffle("keyBy", key).addAggregate("distinct", type, aggregation);
