@@ -66,8 +66,16 @@ class HangingTaskIT extends WorkerFaultFixture {
 
         assertThat(awaitFailure(jobId).getMessage()).contains("sleep 600", "--idle-timeout");
         for (String pid : Files.readAllLines(getControlFile("pids"))) {
-            awaitExit(Long.parseLong(pid));
+            Conditions.waitUntil("command " + pid + " has exited", () -> !isSleeping(pid));
         }
+    }
+
+    /** The first commands ended long ago, so other processes can have their ids by now. */
+    private static boolean isSleeping(String pid) {
+        return ProcessHandle.of(Long.parseLong(pid))
+                .flatMap(process -> process.info().commandLine())
+                .filter(command -> command.endsWith("sleep 600"))
+                .isPresent();
     }
 
     @Test
