@@ -269,3 +269,24 @@ Three tests failed in CI at a load average of 160. In each case the second reade
 
 `JobTemplateIT` had reported no revocation, and kept no logs. Its job takes 1 to 1.6 s, and the client starts the trace after the submission's reply, usually 0.2 to 0.3 s late.
 Eight plain runs counted both revocations. With the client paused for 15 s during the submission, the job ended first and counted none in 2 of 2 runs; the gated job counted both in 2 of 2 (measured).
+
+## Release 0.6.0
+
+In each case a second reader (a model), who did not write the change, compared the test with d591aa92. These are all that were not simply as strict or stricter.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `CombinedFaultsIT` | Further jobs until the misconfigured worker has failed | Acceptable: the same trace, seed and assertions. |
+| `FrozenReleaseIT`, `FrozenRetentionIT`, `FrozenMathIT` | Jobs of 0.4.0 restart, because they have a command. | Slightly weaker: only jobs of 0.5.0 continue unedited from the Raft storage. |
+| `UpgradeIT` | Its jar has only its own job. | As strict. It tests no restart. |
+| `FailureModesIT.completesJobWhosePartIsMovedAsSoonAsTheManifestExists` | Moves one of several files. Moving the only part now fails the job. | Justified: that state equals the deletion of all parts. Slightly weaker, since it compares with the manifest's digests. A contract test covers ordinary parts. |
+| `CommitVerificationTest` | Two tests that required unread parts are replaced. | Justified. Nothing tests that a new leader reads no S3 part, which concerns only speed. |
+| `AssembledFilesContract` | Exceeds the manifest's limit in bytes | Justified. It no longer tests the exact boundary. |
+| `StalledUploadTest.sendsASlowPartCopyOnce` | Refuses every repetition | As strict: a new fallback had hidden the single refusal. |
+| `AutomaticRecoveryTest.neverFencesTheGroupThatHasFencedIt` | Replaced by three tests | Justified: it required the hang. |
+| `TaskDefectsTest` | Runs real branches, and really exhausts memory | Stricter, but a command that only prints "memory exhausted" is now excluded. |
+| `PipeTest.reportsFailedCommandWhoseStderrCannotBeStored` | Replaced | Acceptable: the file no longer exists. |
+| `PlanningIT.plansQueriesInOneProcessAndWritesParquetWithoutRows` | Expects the planner that confirms an invalid query | Acceptable. It no longer shows which one plans the later query. |
+| `ArchitectureTest` | `protocol` may use `storage`. | Slightly looser, for the one implementation of durable writes. |
+| `FileTablesTest.keepsAmbiguousNumbersAsText` | `0,5` is refused. | As strict: the old values are asserted with `all_varchar`. |
+| `HangingTaskIT.failsJobWhoseCommandsHangInEverySlotBeforeTheFirstResult` | Waits for the command with that id, not for any process | It failed once at a load of 150, when process ids wrapped every 50 s. That the id had been reused is inferred, not observed. A leaked command still fails it. |

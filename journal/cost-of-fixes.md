@@ -25,3 +25,14 @@ In the quiet pair, 3.7 s of the 6.4 s were that stage's time for output, whose c
 
 For the 300 GB of output in the simulator's default job, that read takes 4 minutes at 10 Gbit/s (computed), and a new leader repeats it.
 The simulated figures omit it. Verifying on the workers, or by the store's own checksums, was not tried.
+
+## Release 0.6.0
+
+`spotline demo --scale small --trace none --workers 8`, alternately on an idle machine of 32 cores, d591aa92 against 7f404c74 (measured, right digests):
+
+| | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| The job, seconds | 6.0, 4.9, 5.1 | 5.0, 4.9, 4.9 |
+| The whole command, CPU-seconds | 189, 172, 174 | 177, 170, 173 |
+
+No cost shows at this size. The job has no command, cache, SQL or directory output, whose costs are in each bug's file. TPC-H and TPC-DS were checked but not timed.

@@ -1,0 +1,36 @@
+# Independent tests during release 0.6.0
+
+All testers are models, and wrote none of the code that they tested. Each fixed find has a file in bugs/, and each open one a row in docs/known-issues.md.
+
+## On 0.5.0
+
+| Area | Checked without a find | Finds |
+| --- | --- | --- |
+| Combined features | 696 random jobs under 228 faults, against a separate reference | 5, all without a fault; fixed |
+| Clients and connectors | About 1,100 queries and jobs, against DuckDB and samtools | 10; conflicting read groups remain |
+| The operator's tools | 223 submissions with restores, self-repairs and kills; 7 upgrades | 9; a read-only directory, the saving of retained data and a restored local store's ETags remain |
+
+## On the fixes
+
+Every group but the coordinators' and the branches' had introduced regressions, mostly because a stricter rule met an ordinary case. Most were fixed by their finder, and those repairs have had no further tester.
+
+## Fixes left to try
+
+- **Exclusion after revocations.** The evidence of a successful run stays on its worker. Send its files' sizes through the leader, so that a new worker notices a truncated reference.
+- **Signals after setuid.** A root worker probably need not stop observing there.
+- **A replaced view that gains a column.** Bind `*` when the reading view is created.
+- **`generate_series`.** It now gives `INTEGER`, as PostgreSQL does, so `n * 7919` over 300,000 rows overflows where 0.5.0 succeeded. Computing an expression's intermediate integers in 64 bits would accept most such queries.
+- **A blocked input volume on one worker.** The query is now planned elsewhere, but a stage's first task gets a duplicate only after 120 s.
+
+## Leads, from reading unless stated
+
+- `CapacityCheck` takes templates for unfinished stages, so a job whose heavy commands are all cached may fail on small workers.
+- `FileLists.expandLists` keeps one of two files with the same path. `readCsv` depends on `allowBadRecords`, which is only partly in its identity.
+- A `define` that takes its whole worker down is planned again without limit.
+- `sys.path.insert(0, dirname(__file__))` on a shared volume may import the client's live files. Python's `read_parquet(Path("run[1]/a.parquet"))` takes the path for a glob.
+- An unhealthy worker can confirm a dependency. Three losses of one machine during a check discarded a scatter's hits (seen once).
+- Abstract Unix sockets do not count as servers, and a read-only scratch volume may exclude healthy samples.
+- `JobUpgrader` skips a job whose earlier output was found; deleting that output could mix old and new records. A retried `token revoke` or `cache delete` could hit a replacement.
+- One lasting error in the garbage collector stops every cache's expiry. One refused copy disables copy checksums for its process.
+- `read_csv` joins the lines of an unquoted TSV file between stray quotes. `--format json` repeats a key for equal column names. Parquet durations of different units merge.
+- A worker's JVM crashed once in the JIT compiler under many SQL jobs; 1,140 further queries did not repeat it.
