@@ -17,5 +17,7 @@
 - Cost: With `--max-failed-branches`, one `lstat` per component of a path in the working directory. Not measured.
 - Open: A baseline is local to its worker. If a shared file is truncated and every worker with a control is then revoked, the new workers exclude healthy samples.
   Demanding a live control would let a revocation fail a job with a damaged sample. The fix is to send a baseline's file sizes through the leader.
+- A command that signalled a child before that child's first stop had no known receiver, so the death counted as a fault and the job failed. The full checks showed it once under load,
+  in `BranchesIT.excludesBranchThatKillsItsHelperButNotAfterATimeout`; the cause is from reading. The call's target now counts as the receiver.
 - Open: `parallel --halt now` kills its other jobs after a timed wait, which looks like a timeout. A damaged sample then fails the job.
 - Test: `TaskDefectsTest`

@@ -211,7 +211,12 @@ final class FaultObserver {
         if (sent.signal() == 0 || sent.signal() == Signals.SIGCONT) {
             return;
         }
-        for (int receiver : tracees.findReceivers(pid, sent)) {
+        Set<Integer> receivers = tracees.findReceivers(pid, sent);
+        if (receivers.isEmpty() && sent.target() > 0) {
+            // A process that has just been forked is unknown until its first stop.
+            receivers = Set.of(sent.target());
+        }
+        for (int receiver : receivers) {
             if (receiver != tracees.getProcessId(pid)
                     && deliveries.add(new Delivery(receiver, sent.signal()))) {
                 log.recordEvent(
