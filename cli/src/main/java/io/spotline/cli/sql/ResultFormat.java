@@ -52,9 +52,11 @@ public enum ResultFormat {
 
     /** As in PostgreSQL, a lone null is a blank line, so that it differs from the empty string. */
     private static String formatCsvRow(List<JsonElement> row) {
-        return row.size() == 1 && row.getFirst().isJsonNull()
-                ? ""
-                : Formats.formatCsvRow(row.stream().map(ResultFormat::getText).toList(), ",");
+        List<?> values = row.stream().map(ResultFormat::getText).toList();
+        if (values.size() == 1 && values.getFirst() == null) {
+            return "";
+        }
+        return values.equals(List.of("")) ? "\"\"" : Formats.formatCsvRow(values, ",");
     }
 
     private static String formatObject(List<String> names, List<JsonElement> row) {
