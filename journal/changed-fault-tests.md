@@ -290,3 +290,4 @@ In each case a second reader (a model), who did not write the change, compared t
 | `ArchitectureTest` | `protocol` may use `storage`. | Slightly looser, for the one implementation of durable writes. |
 | `FileTablesTest.keepsAmbiguousNumbersAsText` | `0,5` is refused. | As strict: the old values are asserted with `all_varchar`. |
 | `HangingTaskIT.failsJobWhoseCommandsHangInEverySlotBeforeTheFirstResult` | Waits for the command with that id, not for any process | It failed once at a load of 150, when process ids wrapped every 50 s. That the id had been reused is inferred, not observed. A leaked command still fails it. |
+| `ResourceLimitsIT.evictsTheCopiesThatFillTheDiskOfALargeTask` | Waits until each worker holds 24 MB, not until 48 MB are copied | It timed out once at a load of 140. The result of a duplicated task is a copy that nobody has sent, which would leave 47 MB; that cause is from reading. The job and the assertions are unchanged. |

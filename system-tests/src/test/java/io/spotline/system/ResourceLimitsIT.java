@@ -13,6 +13,7 @@ import io.spotline.system.jobs.GrowingOutputJob;
 import io.spotline.system.jobs.ManyLookupsJob;
 import io.spotline.system.jobs.ResourceBoundJob;
 import io.spotline.system.jobs.SleepingJob;
+import io.spotline.testsupport.Conditions;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -55,10 +56,14 @@ class ResourceLimitsIT {
             String jobId =
                     cluster.submitJob(
                             GrowingOutputJob.class, Map.of(), TestCluster.OUTPUT_URI, "copies-3");
-            cluster.awaitReport(
-                    jobId,
+            // The result of a duplicated task is a copy too, but adds nothing to copied_bytes.
+            Conditions.waitUntil(
                     "each worker has the first shuffle",
-                    report -> report.getCopiedBytes() >= 48e6);
+                    () ->
+                            cluster.client.getClusterStatus().getWorkersList().stream()
+                                            .filter(worker -> worker.getStoredBytes() >= 24e6)
+                                            .count()
+                                    == 3);
             cluster.releaseStage(GrowingOutputJob.GATE_INDEX);
             cluster.awaitState(jobId, JobStates.COMPLETED);
 
