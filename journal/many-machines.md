@@ -159,3 +159,9 @@ Commit 55e10fb9, measured on 49 two-core machines with `measure_side_files.py`, 
 - **The slowest machine sets the ratio.** The same one was last in all rounds. It hashed 1.5 GB in 7.3 s, where the median machine took 1.9 s, and lost four times the median to its host.
   By itself it needs 2.8 times as long as the single worker, so no distribution could leave a margin. Among 47 others it needs 1.4 times its own time.
 - **The others are bound by their cores.** Each receives and sends the file through a tunnel, at about 20 CPU-seconds per GB for both ends together. For 3 GB that is 30 s on two cores, before hashing and writing.
+
+## 11. What is a worker's CPU time for traffic spent on, after the fixes of 0.6.0?
+
+Release 0.5.0 spent about 87 CPU-seconds per GB that one of 400 workers received, where a bulk transfer needs 20 for both ends. Loopback has no tunnel, and 100 workers read without stripes,
+so neither shows the packets and connections behind that. The fixes since then have also added reads, whose cost is unmeasured at this size.
+So this needs one `crash` night on 400 workers, with a profile of a few workers and the packets of a few others. It is the reference for the changes that follow.
