@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.spotline.format.source.InputSplits;
 import io.spotline.format.source.PinnedInputs;
+import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.PackedTasks;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.input.InputDigests;
 import io.spotline.storage.object.StorageUris;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.RandomAccessFile;
 import java.net.InetAddress;
@@ -231,6 +234,75 @@ class SubmissionTest extends SingleMemberFixture {
                                             InputSplits.convertToObject(task.getSplits(0))))
                     .containsExactlyInAnyOrder(false, true);
         }
+    }
+
+    @Test
+    void acceptsMoreSplitsThanItsPlanCouldList() throws Exception {
+        // 1,448 splits with their URIs, in each of 200 sources, would exceed 64 MiB.
+        Source source = createSparseSource("n".repeat(240), 64L << 30);
+        String jobId =
+                group.submitJob(repeatSink(group.createRequest("output").build(), source, 200));
+
+        try (ScriptedWorker worker =
+                ScriptedWorker.connectToLeader(group, ScriptedWorker.createRegistration(1))) {
+            InputSplit split = worker.tasks.take().getSplits(0);
+            assertThat(split.getUri()).isEqualTo(source.getGlob());
+            assertThat(split.getEndOffset() - split.getStartOffset())
+                    .isBetween(45L << 20, 46L << 20);
+        }
+        assertThat(group.listJobIds()).containsExactly(jobId);
+    }
+
+    @Test
+    void refusesWithTheFullSizeAndARemedy() throws Exception {
+        SubmitRequest valid = group.createRequest("output").build();
+        SubmitRequest.Builder manySplits =
+                repeatSink(valid, createSparseSource("large", 64L << 30), 2000);
+        assertError(
+                group.postJob(manySplits),
+                "limit_exceeded",
+                "is 2894000, which exceeds the limit of 2000000; read the files through fewer sources");
+
+        SubmitRequest.Builder manyFiles = repeatSink(valid, Source.getDefaultInstance(), 9000);
+        for (int index = 0; index < 9000; index++) {
+            manyFiles
+                    .getGraphBuilder()
+                    .getStagesBuilder(index)
+                    .getSourceBuilder()
+                    .setGlob(StorageUris.formatFileUri(directory) + "/small/" + index % 3 + "*");
+        }
+        Path small = Files.createDirectory(directory.resolve("small"));
+        for (int index = 0; index < 300; index++) {
+            Files.writeString(small.resolve("%03d".formatted(index)), "line");
+        }
+        assertError(
+                group.postJob(manyFiles),
+                "limit_exceeded",
+                "the input file count is 900000, which exceeds the limit of 250000; a file counts once");
+    }
+
+    @Test
+    void refusesPackedTasksFromAClient() throws Exception {
+        Source source =
+                Source.newBuilder()
+                        .setPackedTasks(PackedTasks.newBuilder().setTaskCount(Integer.MAX_VALUE))
+                        .build();
+
+        assertError(
+                group.postJob(repeatSink(group.createRequest("output").build(), source, 1)),
+                "invalid_graph",
+                "packed_tasks");
+    }
+
+    private Source createSparseSource(String name, long fileBytes) throws IOException {
+        Path input = directory.resolve(name);
+        try (var file = new RandomAccessFile(input.toFile(), "rw")) {
+            file.setLength(fileBytes);
+        }
+        return Source.newBuilder()
+                .setGlob(StorageUris.formatFileUri(input))
+                .setSplittable(true)
+                .build();
     }
 
     private static SubmitRequest.Builder repeatSink(

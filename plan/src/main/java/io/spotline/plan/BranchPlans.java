@@ -6,6 +6,7 @@ import io.spotline.protocol.message.BranchTask;
 import io.spotline.protocol.message.Gather;
 import io.spotline.protocol.message.Scatter;
 import io.spotline.protocol.message.ShapeStage;
+import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
@@ -107,7 +108,22 @@ public final class BranchPlans {
 
     /** Returns the stages of a branch. Their size limits follow from its own sources alone. */
     public List<Stage> createStages(int branchIndex) {
-        Branch branch = graph.getBranches(branchIndex);
+        return createStages(
+                branchIndex,
+                graph.getBranches(branchIndex).getSourcesList().stream()
+                        .map(SourceTasks::unpackTasks)
+                        .toList());
+    }
+
+    /**
+     * Like {@link #createStages}, but creates no splits: only {@link SourceTasks} can read the
+     * sources.
+     */
+    public List<Stage> createPackedStages(int branchIndex) {
+        return createStages(branchIndex, graph.getBranches(branchIndex).getSourcesList());
+    }
+
+    private List<Stage> createStages(int branchIndex, List<Source> sources) {
         Scatter scatter = graph.getScatters(scatterIndexes[branchIndex]);
         StageGraph.Builder stages =
                 StageGraph.newBuilder()
@@ -128,7 +144,7 @@ public final class BranchPlans {
                                                 : scatter.getSharedStageIndexes(-1 - index)));
             }
             if (shapeStage.hasSourceIndex()) {
-                stage.setSource(branch.getSources(shapeStage.getSourceIndex()));
+                stage.setSource(sources.get(shapeStage.getSourceIndex()));
             }
             stages.addStages(stage);
         }
@@ -151,7 +167,7 @@ public final class BranchPlans {
                         .setStageCount(getShape(branchIndex).getStagesCount())
                         .setTemplateIndex(stage.getTemplateIndex());
         if (stage.hasSourceIndex()) {
-            task.setSource(branch.getSources(stage.getSourceIndex()).toBuilder().clearTasks());
+            task.setSource(SourceTasks.removeTasks(branch.getSources(stage.getSourceIndex())));
         }
         return task.build();
     }

@@ -41,23 +41,26 @@ public final class ConditionalStages {
     }
 
     /**
-     * Returns the stages of {@code graph}. A conditional stage's source gets the tasks of the equal
-     * source of an unconditional stage, so a submission stores them once.
+     * Returns the stages of {@code graph} with unpacked tasks. A conditional stage's source gets
+     * the tasks of the equal source of an unconditional stage, so a submission stores them once.
      */
     public static List<Stage> shareSourceTasks(StageGraph graph) {
+        List<Stage> stages =
+                graph.getStagesList().stream().map(ConditionalStages::unpackTasks).toList();
         Map<Source, Source> pinnedSources = new HashMap<>();
-        for (Stage stage : graph.getStagesList()) {
+        for (Stage stage : stages) {
             if (stage.hasSource() && !isConditional(stage)) {
-                pinnedSources.put(removeTasks(stage.getSource()), stage.getSource());
+                pinnedSources.put(SourceTasks.removeTasks(stage.getSource()), stage.getSource());
             }
         }
-        return graph.getStagesList().stream()
+        return stages.stream()
                 .map(
                         stage -> {
                             if (!stage.hasSource() || !isConditional(stage)) {
                                 return stage;
                             }
-                            Source source = pinnedSources.get(removeTasks(stage.getSource()));
+                            Source source =
+                                    pinnedSources.get(SourceTasks.removeTasks(stage.getSource()));
                             if (source == null) {
                                 throw new IllegalArgumentException(
                                         "no unconditional stage has the source of "
@@ -68,7 +71,9 @@ public final class ConditionalStages {
                 .toList();
     }
 
-    private static Source removeTasks(Source source) {
-        return source.toBuilder().clearTasks().build();
+    private static Stage unpackTasks(Stage stage) {
+        return stage.getSource().hasPackedTasks()
+                ? stage.toBuilder().setSource(SourceTasks.unpackTasks(stage.getSource())).build()
+                : stage;
     }
 }

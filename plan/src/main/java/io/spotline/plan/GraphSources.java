@@ -29,6 +29,11 @@ public final class GraphSources {
                         .flatMap(branch -> branch.getSourcesList().stream()));
     }
 
+    /** See {@link SourceTasks#streamFiles}. */
+    public static Stream<InputSplit> streamFiles(StageGraph graph) {
+        return streamSources(graph).flatMap(SourceTasks::streamFiles);
+    }
+
     /** Replaces each source of {@code graph} by the result of {@code update}. */
     public static void updateSources(StageGraph.Builder graph, UnaryOperator<Source> update) {
         for (int index = 0; index < graph.getStagesCount(); index++) {
@@ -79,16 +84,13 @@ public final class GraphSources {
                         .map(InputSplit::getUri)
                         .filter(uri -> !uri.isEmpty())
                         .collect(Collectors.toSet());
-        return streamSources(graph.toBuilder().removeBranches(branchIndex).build())
-                .flatMap(other -> other.getTasksList().stream())
-                .flatMap(other -> other.getSplitsList().stream())
+        return streamFiles(graph.toBuilder().removeBranches(branchIndex).build())
                 .anyMatch(split -> uris.contains(split.getUri()));
     }
 
     /** {@code name} ends before any space. An index has the stem of its data file. */
     private static boolean belongsToSource(String name, Source source) {
-        return source.getTasksList().stream()
-                .flatMap(task -> task.getSplitsList().stream())
+        return SourceTasks.streamFiles(source)
                 .map(InputSplit::getUri)
                 .anyMatch(
                         uri ->

@@ -27,8 +27,8 @@ public final class InputLimits {
         double sourceBytes =
                 graph.getStagesList().stream()
                         .filter(stage -> !ConditionalStages.isConditional(stage))
-                        .flatMap(stage -> stage.getSource().getTasksList().stream())
-                        .mapToDouble(task -> (double) task.getEstimatedBytes())
+                        .mapToDouble(
+                                stage -> (double) SourceTasks.sumEstimatedBytes(stage.getSource()))
                         .sum();
         long tableBytes =
                 graph.getHasDefaultBroadcastLimit()

@@ -12,8 +12,8 @@ import java.util.function.IntFunction;
 /** Finds stages by their indexes, also those of branches. */
 public record StageLookup(int planVersion, IntFunction<Stage> stagesByIndex) {
     /**
-     * Creates the stages of a branch for each call, unless it was the previous call's too. Not
-     * thread-safe.
+     * Creates the stages of a branch for each call, unless it was the previous call's too. Their
+     * sources stay packed. Not thread-safe.
      */
     public static StageLookup createForGraph(StageGraph graph) {
         BranchPlans plans = new BranchPlans(graph);
@@ -27,7 +27,7 @@ public record StageLookup(int planVersion, IntFunction<Stage> stagesByIndex) {
                     int branchIndex = plans.findBranchIndex(stageIndex);
                     stagesByBranch.keySet().retainAll(Set.of(branchIndex));
                     return stagesByBranch
-                            .computeIfAbsent(branchIndex, plans::createStages)
+                            .computeIfAbsent(branchIndex, plans::createPackedStages)
                             .get(stageIndex - plans.getFirstStageIndex(branchIndex));
                 });
     }

@@ -71,7 +71,7 @@ final class CacheKeys {
         plans.getShape(branchIndex).getGatheredStageIndexesList().forEach(planHash::putInt);
         HashStream64 inputHash = createHash();
         HashStream64 namesHash = createHash();
-        for (Stage plan : plans.createStages(branchIndex)) {
+        for (Stage plan : plans.createPackedStages(branchIndex)) {
             plan.getOperatorNamesList().forEach(namesHash::putString);
             RetainedStage.Builder stage = RetainedDataBuilder.describeStage(plan);
             addInput(stage.build(), inputHash, entry);

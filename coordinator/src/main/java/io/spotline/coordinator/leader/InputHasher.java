@@ -80,9 +80,7 @@ final class InputHasher implements AutoCloseable {
     }
 
     private static Queue<ObjectInfo> listInputsWithoutDigest(StageGraph graph) {
-        return GraphSources.streamSources(graph)
-                .flatMap(source -> source.getTasksList().stream())
-                .flatMap(task -> task.getSplitsList().stream())
+        return GraphSources.streamFiles(graph)
                 .map(InputSplits::convertToObject)
                 .distinct()
                 .filter(InputDigests::lacksDigest)

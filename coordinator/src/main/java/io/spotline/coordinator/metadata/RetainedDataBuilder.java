@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.MessageLite;
 import io.spotline.format.source.InputSplits;
 import io.spotline.plan.ConditionalStages;
+import io.spotline.plan.SourceTasks;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.CheckpointRepaired;
@@ -15,6 +16,7 @@ import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.PackedTasks;
 import io.spotline.protocol.message.RetainedData;
 import io.spotline.protocol.message.RetainedStage;
 import io.spotline.protocol.message.Source;
@@ -80,17 +82,16 @@ public final class RetainedDataBuilder {
         return stages;
     }
 
-    /** Returns {@code plan}, whose input is pinned, with the digests of that input. */
+    /**
+     * Returns {@code plan}, whose input is pinned, with the digests of that input. Those of a
+     * packed source differ from those of its unpacked form.
+     */
     public static RetainedStage.Builder describeStage(Stage plan) {
         RetainedStage.Builder stage = RetainedStage.newBuilder().setPlan(plan);
         if (plan.hasSource()) {
-            stage.setInputDigest(
-                    digestMessages(
-                            plan.getSource().getTasksList().stream()
-                                    .map(RetainedDataBuilder::removeLocalDigests)
-                                    .toList()));
+            stage.setInputDigest(digestInput(plan.getSource()));
             stage.addAllLocalFileDigests(listLocalFileDigests(plan.getSource()));
-            stage.getPlanBuilder().getSourceBuilder().clearTasks();
+            stage.getPlanBuilder().setSource(SourceTasks.removeTasks(plan.getSource()));
         }
         return stage;
     }
@@ -110,8 +111,7 @@ public final class RetainedDataBuilder {
     }
 
     private static List<Long> listLocalFileDigests(Source source) {
-        return source.getTasksList().stream()
-                .flatMap(task -> task.getSplitsList().stream())
+        return SourceTasks.streamFiles(source)
                 .map(InputSplits::convertToObject)
                 .filter(file -> !StorageUris.isS3Uri(file.uri()))
                 .distinct()
@@ -124,18 +124,38 @@ public final class RetainedDataBuilder {
     }
 
     /** Whether the submission has hashed a local file depends on the job's other sources. */
+    private static long digestInput(Source source) {
+        if (!source.hasPackedTasks()) {
+            return digestMessages(
+                    source.getTasksList().stream()
+                            .map(RetainedDataBuilder::removeLocalDigests)
+                            .toList());
+        }
+        PackedTasks.Builder tasks =
+                source.getPackedTasks().toBuilder()
+                        .clearFiles()
+                        .addAllFiles(SourceTasks.listPackedFiles(source));
+        tasks.getFilesBuilderList().forEach(file -> removeLocalDigests(file.getObjectBuilder()));
+        if (tasks.hasFirstObject()) {
+            removeLocalDigests(tasks.getFirstObjectBuilder());
+        }
+        return digestMessages(List.of(tasks.build()));
+    }
+
     private static SourceTask removeLocalDigests(SourceTask task) {
         SourceTask.Builder result = task.toBuilder();
-        List<InputSplit.Builder> splits = new ArrayList<>(result.getSplitsBuilderList());
+        result.getSplitsBuilderList().forEach(RetainedDataBuilder::removeLocalDigests);
         if (result.hasFirstObject()) {
-            splits.add(result.getFirstObjectBuilder());
+            removeLocalDigests(result.getFirstObjectBuilder());
         }
-        splits.forEach(
-                split ->
-                        split.setEtag(
-                                LocalInputs.removeDigest(
-                                        InputSplits.convertToObject(split.build()))));
         return result.build();
+    }
+
+    private static void removeLocalDigests(InputSplit.Builder split) {
+        split.setEtag(LocalInputs.removeDigest(InputSplits.convertToObject(split.build())));
+        if (split.hasMate()) {
+            removeLocalDigests(split.getMateBuilder());
+        }
     }
 
     public static long digestRelease(StageGraph graph) {

@@ -26,9 +26,7 @@ public final class AccessProbes {
     /** Reads one byte from each bucket, because a listing needs other permissions. */
     private static void checkInputs(ObjectStore store, StageGraph graph) throws IOException {
         Map<String, InputSplit> splitsByBucket = new TreeMap<>();
-        GraphSources.streamSources(graph)
-                .flatMap(source -> source.getTasksList().stream())
-                .flatMap(task -> task.getSplitsList().stream())
+        GraphSources.streamFiles(graph)
                 .filter(split -> StorageUris.isS3Uri(split.getUri()) && split.getObjectLength() > 0)
                 .forEach(
                         split ->

@@ -2,11 +2,13 @@ package io.spotline.coordinator.submission;
 
 import io.spotline.plan.BranchPlans;
 import io.spotline.plan.ConditionalStages;
+import io.spotline.plan.GraphSources;
 import io.spotline.plan.PartitionCounts;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.LookupStep;
 import io.spotline.protocol.message.OutputKind;
+import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
@@ -46,6 +48,10 @@ final class GraphValidator {
                 && graph.getStageIdentitiesCount() != graph.getStagesCount()) {
             throw ErrorCode.INVALID_GRAPH.createException(
                     "stage_identities is not parallel to stages");
+        }
+        if (GraphSources.streamSources(graph).anyMatch(Source::hasPackedTasks)) {
+            throw ErrorCode.INVALID_GRAPH.createException(
+                    "a source has packed_tasks, which only the leader sets");
         }
         GraphValidator validator = new GraphValidator(graph);
         for (int stageIndex = graph.getStagesCount() - 1; stageIndex >= 0; stageIndex--) {

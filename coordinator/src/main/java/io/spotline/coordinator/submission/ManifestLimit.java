@@ -1,6 +1,7 @@
 package io.spotline.coordinator.submission;
 
 import io.spotline.plan.ConditionalStages;
+import io.spotline.plan.SourceTasks;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.Branch;
 import io.spotline.protocol.message.InputKind;
@@ -42,7 +43,7 @@ final class ManifestLimit {
             taskCounts[index] =
                     countTasks(
                             stage,
-                            stage.getSource().getTasksCount(),
+                            SourceTasks.countTasks(stage.getSource()),
                             stage.getInputsList(),
                             taskCounts);
             if (RetainedResults.isSink(stage) && !stage.getIsTemplate()) {
@@ -61,7 +62,7 @@ final class ManifestLimit {
             Stage template = graph.getStages(stage.getTemplateIndex());
             int sourceTaskCount =
                     stage.hasSourceIndex()
-                            ? branch.getSources(stage.getSourceIndex()).getTasksCount()
+                            ? SourceTasks.countTasks(branch.getSources(stage.getSourceIndex()))
                             : 0;
             taskCounts[index] =
                     countTasks(template, sourceTaskCount, stage.getInputsList(), taskCounts);

@@ -13,7 +13,12 @@ public final class SizeLimits {
     static final int MAX_FAILED_BRANCH_COUNT = 10_000;
     static final int MAX_INPUT_FILE_COUNT = 250_000;
 
-    /** The submission record with its pinned inputs, about 150 bytes per split. */
+    /**
+     * Of the splits that the leader unpacks at once: those of one branch, or of all other stages.
+     */
+    static final int MAX_SPLIT_COUNT = 2_000_000;
+
+    /** The submission record, with the URI and about 70 further bytes for each input file. */
     public static final int MAX_PLAN_BYTES = 64 << 20;
 
     private SizeLimits() {}
@@ -21,8 +26,11 @@ public final class SizeLimits {
     public static void checkLimit(String quantity, long value, long limit)
             throws RequestRefusedException {
         if (value > limit) {
-            throw ErrorCode.LIMIT_EXCEEDED.createException(
-                    "%s is %d, which exceeds the limit of %d".formatted(quantity, value, limit));
+            throw ErrorCode.LIMIT_EXCEEDED.createException(formatExcess(quantity, value, limit));
         }
+    }
+
+    static String formatExcess(String quantity, long value, long limit) {
+        return "%s is %d, which exceeds the limit of %d".formatted(quantity, value, limit);
     }
 }

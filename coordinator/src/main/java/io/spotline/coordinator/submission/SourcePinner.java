@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,11 +40,10 @@ import java.util.stream.Stream;
 final class SourcePinner {
 
     private final ObjectStore store;
+    private final long unpinnedPlanBytes;
     private final LocalInputs localInputs;
     private final PlainDirectories plainDirectories = new PlainDirectories();
     private final Map<Listing, PlannedListing> plannedListings = new HashMap<>();
-    private long fileCount;
-    private long planBytes;
 
     /** {@code directoryName} is empty unless {@code glob} names a side directory. */
     private record Listing(String glob, String directoryName) {
@@ -63,15 +63,17 @@ final class SourcePinner {
         V applyTo(K key) throws IOException;
     }
 
-    /** {@code planBytes} is the size of the submission without the sources' tasks. */
-    SourcePinner(ObjectStore store, long planBytes) {
+    /** {@code unpinnedPlanBytes} is the size of the submission without the sources' tasks. */
+    SourcePinner(ObjectStore store, long unpinnedPlanBytes) {
         this.store = store;
-        this.planBytes = planBytes;
+        this.unpinnedPlanBytes = unpinnedPlanBytes;
         localInputs = new LocalInputs(store);
     }
 
     /** Sets the tasks of each source. A conditional stage shares those of another stage. */
     void pinSources(StageGraph.Builder graph) throws IOException {
+        PlanLimits.checkPlanBytes(
+                "the plan size in bytes, even without its input files,", unpinnedPlanBytes);
         graph.getPlannedListingsList()
                 .forEach(
                         listing ->
@@ -94,53 +96,9 @@ final class SourcePinner {
         List<Source> sources = GraphSources.streamSources(graph.build()).toList();
         // Sources with the same glob must see the same versions of the same objects.
         Map<Listing, Long> sourceCountsByListing =
-                sources.stream()
-                        .flatMap(Listing::streamListings)
-                        .collect(
-                                Collectors.groupingBy(
-                                        listing -> listing,
-                                        LinkedHashMap::new,
-                                        Collectors.counting()));
-        Map<Listing, List<InputSplit>> objectsByListing =
-                computeValues(
-                        sourceCountsByListing.keySet(),
-                        Listing::glob,
-                        listing -> {
-                            List<InputSplit> objects =
-                                    listing.glob().isEmpty()
-                                            ? List.of()
-                                            : listPlannedInputs(listing);
-                            addFileCount(
-                                    objects.size()
-                                            * sourceCountsByListing.getOrDefault(listing, 0L));
-                            return objects;
-                        });
-        Map<Source, Long> countsBySource =
-                sources.stream()
-                        .collect(
-                                Collectors.groupingBy(
-                                        source -> source,
-                                        LinkedHashMap::new,
-                                        Collectors.counting()));
+                countOccurrences(sources.stream().flatMap(Listing::streamListings));
         Map<Source, Source> pinnedSources =
-                computeValues(
-                        countsBySource.keySet(),
-                        Source::getGlob,
-                        source -> {
-                            Source pinned =
-                                    source.toBuilder()
-                                            .clearTasks()
-                                            .addAllTasks(
-                                                    SplitPlanner.planTasks(
-                                                            source,
-                                                            selectObjects(source, objectsByListing),
-                                                            this::readPrefix))
-                                            .build();
-                            addPlanBytes(
-                                    pinned.getSerializedSize()
-                                            * countsBySource.getOrDefault(source, 0L));
-                            return pinned;
-                        });
+                planSources(sources, listObjects(sourceCountsByListing));
         GraphSources.updateSources(
                 graph, source -> Objects.requireNonNull(pinnedSources.get(source)));
         conditionalStages.forEach(graph::setStages);
@@ -150,6 +108,71 @@ final class SourcePinner {
         } catch (IllegalArgumentException e) {
             throw ErrorCode.INVALID_REQUEST.createException(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Beyond the limit, files are only counted, so that the refusal has the full count. */
+    private Map<Listing, List<InputSplit>> listObjects(Map<Listing, Long> sourceCountsByListing)
+            throws IOException {
+        long globCount =
+                sourceCountsByListing.entrySet().stream()
+                        .filter(entry -> !entry.getKey().glob().isEmpty())
+                        .mapToLong(Map.Entry::getValue)
+                        .sum();
+        PlanLimits.checkFileCount("the count of input paths and globs", globCount);
+        AtomicLong fileCount = new AtomicLong();
+        Map<Listing, List<InputSplit>> objectsByListing =
+                computeValues(
+                        sourceCountsByListing.keySet(),
+                        Listing::glob,
+                        listing -> {
+                            List<InputSplit> objects =
+                                    listing.glob().isEmpty()
+                                            ? List.of()
+                                            : listPlannedInputs(listing);
+                            long count =
+                                    objects.size()
+                                            * sourceCountsByListing.getOrDefault(listing, 0L);
+                            return fileCount.addAndGet(count) > SizeLimits.MAX_INPUT_FILE_COUNT
+                                    ? List.of()
+                                    : objects;
+                        });
+        PlanLimits.checkFileCount("the input file count", fileCount.get());
+        return objectsByListing;
+    }
+
+    /** Beyond the limit, tasks are only measured, so that the refusal has the full size. */
+    private Map<Source, Source> planSources(
+            List<Source> sources, Map<Listing, List<InputSplit>> objectsByListing)
+            throws IOException {
+        Map<Source, Long> countsBySource = countOccurrences(sources.stream());
+        AtomicLong planBytes = new AtomicLong(unpinnedPlanBytes);
+        Map<Source, Source> pinnedSources =
+                computeValues(
+                        countsBySource.keySet(),
+                        Source::getGlob,
+                        source -> {
+                            Source pinned =
+                                    SplitPlanner.planSource(
+                                            source,
+                                            selectObjects(source, objectsByListing),
+                                            this::readPrefix);
+                            long addedBytes =
+                                    Math.max(
+                                                    0,
+                                                    pinned.getSerializedSize()
+                                                            - source.getSerializedSize())
+                                            * countsBySource.getOrDefault(source, 0L);
+                            return planBytes.addAndGet(addedBytes) > SizeLimits.MAX_PLAN_BYTES
+                                    ? source
+                                    : pinned;
+                        });
+        PlanLimits.checkPlanBytes("the plan size in bytes", planBytes.get());
+        return pinnedSources;
+    }
+
+    private static <T> Map<T, Long> countOccurrences(Stream<T> values) {
+        return values.collect(
+                Collectors.groupingBy(value -> value, LinkedHashMap::new, Collectors.counting()));
     }
 
     private static List<InputSplit> selectObjects(
@@ -186,16 +209,6 @@ final class SourcePinner {
         }
         ConcurrentLookups.lookUpAll(s3Keys, key -> valuesByKey.put(key, function.applyTo(key)));
         return valuesByKey;
-    }
-
-    private synchronized void addFileCount(long count) throws RequestRefusedException {
-        fileCount += count;
-        SizeLimits.checkLimit("the input file count", fileCount, SizeLimits.MAX_INPUT_FILE_COUNT);
-    }
-
-    private synchronized void addPlanBytes(long byteCount) throws RequestRefusedException {
-        planBytes += byteCount;
-        SizeLimits.checkLimit("the plan size in bytes", planBytes, SizeLimits.MAX_PLAN_BYTES);
     }
 
     private List<InputSplit> listPlannedInputs(Listing listing) throws IOException {

@@ -235,6 +235,7 @@ public final class SubmissionPlanner {
         jars.checkClass(jarGeneration, definition.getJarSha256(), definition.getClassName());
         StageGraph.Builder graph = submission.getGraph().toBuilder();
         new SourcePinner(store, submission.getSerializedSize()).pinSources(graph);
+        PlanLimits.checkSplitCounts(graph.build());
         InputLimits.scaleLimits(graph);
         ManifestLimit.checkGraph(graph.build());
         String jarUri = layout.getJarUri(jarGeneration, definition.getJarSha256());

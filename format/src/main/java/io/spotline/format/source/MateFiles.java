@@ -46,19 +46,4 @@ public final class MateFiles {
                 .filter(object -> !object.getIndexFile())
                 .toList();
     }
-
-    /** Returns {@code split} as a plan lists it: followed by the same fraction of its mate. */
-    static List<InputSplit> listSplits(InputSplit split) {
-        if (!split.hasMate()) {
-            return List.of(split);
-        }
-        InputSplit.Builder mate = split.getMate().toBuilder().setIsMate(true);
-        if (split.getRangeBytes() > 0) {
-            double ratio = (double) mate.getObjectLength() / split.getObjectLength();
-            mate.setRangeBytes(split.getRangeBytes())
-                    .setStartOffset((long) Math.ceil(ratio * split.getStartOffset()))
-                    .setEndOffset(Math.round(ratio * split.getEndOffset()));
-        }
-        return List.of(split.toBuilder().clearMate().build(), mate.build());
-    }
 }

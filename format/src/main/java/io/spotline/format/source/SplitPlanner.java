@@ -1,14 +1,15 @@
 package io.spotline.format.source;
 
 import io.spotline.plan.PartitionCounts;
-import io.spotline.plan.SourceSplits;
+import io.spotline.plan.SourceTasks;
 import io.spotline.protocol.message.InputSplit;
+import io.spotline.protocol.message.PackedFile;
+import io.spotline.protocol.message.PackedTasks;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.storage.object.IndexFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -19,8 +20,6 @@ import java.util.stream.Gatherers;
 /** Divides a source into tasks. The result depends only on the source and its objects. */
 public final class SplitPlanner {
     private static final int ESTIMATED_COMPRESSION_RATIO = 4;
-    // Opening an object takes about as long as reading this many bytes.
-    private static final long OPEN_COST_BYTES = 256 << 10;
     private static final int MAX_CONCURRENT_READ_COUNT = 32;
     private static final int MIN_RANGE_TASK_COUNT = 1024;
     private static final int MIN_BRANCH_RANGE_TASK_COUNT = 8;
@@ -37,45 +36,50 @@ public final class SplitPlanner {
         byte[] readPrefix(InputSplit object, int byteCount) throws IOException;
     }
 
-    private record SizedSplit(InputSplit split, long estimatedBytes) {}
-
     private SplitPlanner() {}
 
+    /** Returns the tasks of {@link #planSource}: at least one, which cover the objects in order. */
+    public static List<SourceTask> planTasks(
+            Source source, List<InputSplit> objects, PrefixReader prefixReader) throws IOException {
+        return SourceTasks.unpackTasks(planSource(source, objects, prefixReader)).getTasksList();
+    }
+
     /**
-     * Returns at least one task. Read in order, the tasks cover the objects in order.
+     * Returns {@code source} with its tasks, which are packed except for ranges and side files.
      *
      * @param objects the pinned objects in name order; their offsets are ignored. Empty for a range
      *     source, whose tasks have no splits. For pairs, the result of {@link
      *     MateFiles#assignMates}.
      */
-    public static List<SourceTask> planTasks(
+    public static Source planSource(
             Source source, List<InputSplit> objects, PrefixReader prefixReader) throws IOException {
+        Source.Builder planned = SourceTasks.removeTasks(source).toBuilder();
         if (source.getGlob().isEmpty()) {
-            return planRangeTasks(source.getRangeCount(), source.getIsInBranch());
+            return planned.addAllTasks(
+                            planRangeTasks(source.getRangeCount(), source.getIsInBranch()))
+                    .build();
         }
         if (source.hasSideFiles()) {
-            return List.of(SideFilePlanner.planTask(objects));
+            return planned.addTasks(SideFilePlanner.planTask(objects)).build();
         }
         long totalCost = 0;
         for (InputSplit object : objects) {
-            totalCost += estimateBytes(object) + OPEN_COST_BYTES;
+            totalCost += estimateBytes(object) + SourceTasks.OPEN_COST_BYTES;
         }
         int taskCount = PartitionCounts.chooseTaskCount(totalCost, source.getIsInBranch());
         List<InputSplit> markedObjects = markIndexFiles(objects);
-        List<SourceTask> tasks;
+        PackedTasks.Builder tasks;
         do {
-            List<SizedSplit> splits =
+            List<PackedFile> files =
                     splitObjects(source, markedObjects, totalCost / taskCount + 1, prefixReader);
-            tasks = packSplits(splits, taskCount);
+            tasks = SourceTasks.packFiles(source, files, taskCount);
             taskCount /= 2;
             // Sequential splits share no task, which can give more tasks than intended.
-        } while (tasks.size() > PartitionCounts.MAX_TASK_COUNT);
+        } while (tasks.getTaskCount() > PartitionCounts.MAX_TASK_COUNT);
         if (objects.size() > 1 && source.getMateGlob().isEmpty()) {
-            SourceTask.Builder firstTask = tasks.getFirst().toBuilder();
-            findFirstObject(markedObjects).ifPresent(firstTask::setFirstObject);
-            tasks.set(0, firstTask.build());
+            findFirstObject(markedObjects).ifPresent(tasks::setFirstObject);
         }
-        return tasks;
+        return planned.setPackedTasks(tasks).build();
     }
 
     static List<InputSplit> markIndexFiles(List<InputSplit> objects) {
@@ -116,13 +120,13 @@ public final class SplitPlanner {
                 + (object.hasMate() ? estimateBytes(object.getMate()) : 0);
     }
 
-    private static List<SizedSplit> splitObjects(
+    private static List<PackedFile> splitObjects(
             Source source, List<InputSplit> objects, long splitBytes, PrefixReader prefixReader)
             throws IOException {
         try {
             // A thread for the one file of each of 100,000 branches would take seconds.
             if (objects.size() == 1) {
-                return splitObject(source, objects.getFirst(), splitBytes, prefixReader);
+                return List.of(splitObject(source, objects.getFirst(), splitBytes, prefixReader));
             }
             return objects.stream()
                     .gather(
@@ -130,32 +134,29 @@ public final class SplitPlanner {
                                     MAX_CONCURRENT_READ_COUNT,
                                     object ->
                                             splitObject(source, object, splitBytes, prefixReader)))
-                    .flatMap(List::stream)
                     .toList();
         } catch (UncheckedIOException exception) {
             throw new IOException(exception.getMessage(), exception.getCause());
         }
     }
 
-    private static List<SizedSplit> splitObject(
+    private static PackedFile splitObject(
             Source source, InputSplit object, long splitBytes, PrefixReader prefixReader) {
         InputSplit whole = ObjectSplit.extendToWholeObject(object);
         long splitCount = estimateBytes(object) / splitBytes;
         long rangeCount = object.getObjectLength() / SEQUENTIAL_RANGE_BYTES;
         if (splitCount < 2
                 || !(source.getSplittable() || (source.getHasRecordScanner() && rangeCount > 1))) {
-            return divideObject(whole, 1, 1);
+            return divideObject(whole, 1);
         }
         Compression compression = identifyCompression(whole, prefixReader);
         if (source.getSplittable()
                 && (compression == Compression.NONE || compression == Compression.BGZF)) {
             return divideObject(
-                    whole.toBuilder().setBgzf(compression == Compression.BGZF).build(),
-                    splitCount,
-                    1);
+                    whole.toBuilder().setBgzf(compression == Compression.BGZF).build(), splitCount);
         }
         if (rangeCount < 2 || !hasAccessPoints(whole, compression, prefixReader)) {
-            return divideObject(whole, 1, 1);
+            return divideObject(whole, 1);
         }
         InputSplit.Builder sequential =
                 whole.toBuilder()
@@ -164,7 +165,7 @@ public final class SplitPlanner {
         if (whole.hasMate()) {
             Compression mateCompression = identifyCompression(whole.getMate(), prefixReader);
             if (!hasAccessPoints(whole.getMate(), mateCompression, prefixReader)) {
-                return divideObject(whole, 1, 1);
+                return divideObject(whole, 1);
             }
             sequential.getMateBuilder().setSequentialCodec(mateCompression.getSequentialCodec());
         }
@@ -172,24 +173,15 @@ public final class SplitPlanner {
                 sequential.build(),
                 Math.min(
                         Math.min(splitCount, rangeCount),
-                        (long) Math.sqrt((double) UNPACKED_RANGE_COUNT * rangeCount)),
-                SEQUENTIAL_RANGE_BYTES);
+                        (long) Math.sqrt((double) UNPACKED_RANGE_COUNT * rangeCount)));
     }
 
-    /** Each split starts at a multiple of {@code unitBytes}. */
-    private static List<SizedSplit> divideObject(
-            InputSplit object, long splitCount, long unitBytes) {
-        long unitCount = object.getObjectLength() / unitBytes;
-        List<SizedSplit> splits = new ArrayList<>();
-        for (long index = 0; index < splitCount; index++) {
-            InputSplit.Builder split =
-                    object.toBuilder().setStartOffset(unitCount * index / splitCount * unitBytes);
-            if (index + 1 < splitCount) {
-                split.setEndOffset(unitCount * (index + 1) / splitCount * unitBytes);
-            }
-            splits.add(new SizedSplit(split.build(), estimateBytes(object) / splitCount));
-        }
-        return splits;
+    private static PackedFile divideObject(InputSplit object, long splitCount) {
+        return PackedFile.newBuilder()
+                .setObject(object)
+                .setSplitCount(splitCount)
+                .setSplitBytes(estimateBytes(object) / splitCount)
+                .build();
     }
 
     private static Compression identifyCompression(InputSplit object, PrefixReader prefixReader) {
@@ -216,38 +208,5 @@ public final class SplitPlanner {
             throw new UncheckedIOException(
                     "cannot read " + object.getUri() + ": " + exception.getMessage(), exception);
         }
-    }
-
-    /**
-     * Cuts the total cost into equal intervals; a split goes to the one that has its midpoint. A
-     * sequential split has a task of its own, so that no file waits for the scan of another.
-     */
-    private static List<SourceTask> packSplits(List<SizedSplit> splits, int maxTaskCount) {
-        long totalCost = 0;
-        for (SizedSplit split : splits) {
-            totalCost += split.estimatedBytes() + OPEN_COST_BYTES;
-        }
-        long intervalCost = totalCost / maxTaskCount + 1;
-        List<SourceTask> tasks = new ArrayList<>();
-        SourceTask.Builder task = SourceTask.newBuilder();
-        long taskIntervalIndex = 0;
-        long precedingCost = 0;
-        for (SizedSplit split : splits) {
-            long cost = split.estimatedBytes() + OPEN_COST_BYTES;
-            long intervalIndex = (precedingCost + cost / 2) / intervalCost;
-            if (task.getSplitsCount() > 0
-                    && (intervalIndex != taskIntervalIndex
-                            || split.split().getRangeBytes() > 0
-                            || SourceSplits.isSequential(task.getSplitsList()))) {
-                tasks.add(task.build());
-                task.clear();
-            }
-            task.addAllSplits(MateFiles.listSplits(split.split()));
-            task.setEstimatedBytes(task.getEstimatedBytes() + split.estimatedBytes());
-            taskIntervalIndex = intervalIndex;
-            precedingCost += cost;
-        }
-        tasks.add(task.build());
-        return tasks;
     }
 }

@@ -3,6 +3,7 @@ package io.spotline.format.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spotline.api.InputFormat;
+import io.spotline.plan.SourceTasks;
 import io.spotline.protocol.message.InputSplit;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -41,7 +42,7 @@ final class SequentialFiles implements SourceEnvironment {
 
     /** Reads the whole file as one task does. */
     <T> List<T> readWholeFile(InputFormat<T> format) throws IOException {
-        return readTask(MateFiles.listSplits(describeFiles().build()), format);
+        return readTask(SourceTasks.appendMate(describeFiles().build()), format);
     }
 
     <T> List<T> readRecords(InputFormat<T> format, int rangeBytes) throws IOException {
@@ -55,7 +56,8 @@ final class SequentialFiles implements SourceEnvironment {
         for (long start = 0, end; start < bytes.length; start = end) {
             end = start + (long) rangeBytes * (1 + random.nextInt(3));
             end = end + rangeBytes > bytes.length ? bytes.length : end;
-            tasks.add(MateFiles.listSplits(split.setStartOffset(start).setEndOffset(end).build()));
+            tasks.add(
+                    SourceTasks.appendMate(split.setStartOffset(start).setEndOffset(end).build()));
         }
         return tasks;
     }

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.plan.PartitionCounts;
 import io.spotline.plan.SourceSplits;
+import io.spotline.plan.SourceTasks;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.Source;
 import io.spotline.protocol.message.SourceTask;
+import io.spotline.storage.object.ObjectInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
@@ -31,6 +34,37 @@ class SplitPlannerTest {
             (_, _) -> {
                 throw new IOException("store unreachable");
             };
+
+    /** The checksum is that of release 0.5.0, which listed the splits. Stored plans rely on it. */
+    @Test
+    void unpacksTheTasksOfEarlierReleases() throws IOException {
+        CRC32C checksum = new CRC32C();
+        for (int seed = 0; seed < 300; seed++) {
+            RandomSources input = RandomSources.createSource(seed);
+            Source packed =
+                    SplitPlanner.planSource(
+                            input.source(), input.objects(), RandomSources::readPrefix);
+            Source unpacked = SourceTasks.unpackTasks(Source.parseFrom(packed.toByteArray()));
+            for (SourceTask task : unpacked.getTasksList()) {
+                checksum.update(task.toByteArray());
+                checksum.update(0);
+            }
+            assertThat(SourceTasks.countTasks(packed)).isEqualTo(unpacked.getTasksCount());
+            assertThat(SourceTasks.sumEstimatedBytes(packed))
+                    .isEqualTo(SourceTasks.sumEstimatedBytes(unpacked));
+            assertThat(SourceTasks.countPackedSplits(packed))
+                    .isEqualTo(SourceTasks.streamFiles(unpacked).count());
+            assertThat(listFiles(packed)).isEqualTo(listFiles(unpacked));
+        }
+        assertThat(checksum.getValue()).isEqualTo(106351332L);
+    }
+
+    private static List<ObjectInfo> listFiles(Source source) {
+        return SourceTasks.streamFiles(source)
+                .map(InputSplits::convertToObject)
+                .distinct()
+                .toList();
+    }
 
     @Property(tries = 50)
     void coversObjectsInOrder(

@@ -1,7 +1,7 @@
 package io.spotline.scheduler.model;
 
+import io.spotline.plan.SourceTasks;
 import io.spotline.protocol.message.Branch;
-import io.spotline.protocol.message.SourceTask;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -50,10 +50,7 @@ public final class BranchRun {
     }
 
     static long estimateSourceBytes(Branch plan) {
-        return plan.getSourcesList().stream()
-                .flatMap(source -> source.getTasksList().stream())
-                .mapToLong(SourceTask::getEstimatedBytes)
-                .sum();
+        return plan.getSourcesList().stream().mapToLong(SourceTasks::sumEstimatedBytes).sum();
     }
 
     public boolean isExcluded() {

@@ -213,7 +213,7 @@ public final class JobRun {
         StageLookup lookup = new StageLookup(graph.getPlanVersion(), graph::getStages);
         for (int index = 0; index < graph.getStagesCount(); index++) {
             if (graph.getStages(index).hasSource() && !SideFileStages.isSource(lookup, index)) {
-                graph.getStagesBuilder(index).getSourceBuilder().clearTasks();
+                graph.getStagesBuilder(index).getSourceBuilder().clearTasks().clearPackedTasks();
             }
         }
         this.reuse = new JobReuse(submission);

@@ -73,7 +73,7 @@ final class JobCommits {
         List<Stage> plans =
                 sumsByShapeIndex.isEmpty()
                         ? List.of()
-                        : job.branches.plans.createStages(branchIndex);
+                        : job.branches.plans.createPackedStages(branchIndex);
         for (int index = 0; index < plans.size(); index++) {
             sums.add(
                     new SideOutputs.StageSum(
