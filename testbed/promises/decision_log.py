@@ -109,6 +109,8 @@ def decode_record(kind: str, body: Message) -> Json:
         case "branch_failed":
             return {"name": body.get_message(2).get_bytes(800).decode()}
         case "stage_completed":
+            # The stage of a branch has its fields in packed_record.
+            body = body.get_message(12) if body.strings[12] else body
             return {
                 "stage": body.integers[1],
                 "digests": body.get_ids(2),

@@ -13,6 +13,8 @@ package io.spotline.scheduler;
  * @param accountingIntervalMicros the interval between replicated accounting records
  * @param slotSampleFactor the slots that each registered slot stands for in the intervals that
  *     limit the leader's work; 1 except in a sampled simulation
+ * @param maxLoadedPartitionCount the partitions of a job's ended branches, other than the gathered
+ *     ones, above which the oldest branches are unloaded
  */
 public record SchedulerConfig(
         long leaderEpoch,
@@ -22,7 +24,11 @@ public record SchedulerConfig(
         long tickMicros,
         long accountingIntervalMicros,
         AutoscalingConfig autoscaling,
-        int slotSampleFactor) {
+        int slotSampleFactor,
+        int maxLoadedPartitionCount) {
+    /** These take about 25 MB. */
+    public static final int DEFAULT_MAX_LOADED_PARTITION_COUNT = 100_000;
+
     /** Creates the settings of a real cluster. */
     public SchedulerConfig(
             long leaderEpoch,
@@ -40,7 +46,8 @@ public record SchedulerConfig(
                 tickMicros,
                 accountingIntervalMicros,
                 autoscaling,
-                1);
+                1,
+                DEFAULT_MAX_LOADED_PARTITION_COUNT);
     }
 
     /** Creates settings without autoscaling. */
@@ -58,5 +65,18 @@ public record SchedulerConfig(
                 tickMicros,
                 accountingIntervalMicros,
                 AutoscalingConfig.OFF);
+    }
+
+    public SchedulerConfig withMaxLoadedPartitionCount(int partitionCount) {
+        return new SchedulerConfig(
+                leaderEpoch,
+                idCounterSeed,
+                minWorkerCount,
+                registrationGraceMicros,
+                tickMicros,
+                accountingIntervalMicros,
+                autoscaling,
+                slotSampleFactor,
+                partitionCount);
     }
 }

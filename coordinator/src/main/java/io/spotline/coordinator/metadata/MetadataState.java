@@ -385,9 +385,12 @@ public final class MetadataState {
                         .anyMatch(job -> job.listOwnerJobIds().contains(jobId));
     }
 
-    /** Returns {@code committed} with the data that the state has added to a job's end. */
+    /**
+     * Returns {@code committed} with the data that the state has added to a job's end, or as the
+     * packed completion that the state shares with the scheduler.
+     */
     public synchronized StateRecord completeRecord(StateRecord committed) {
-        return committed.getRecord().hasJobEnded()
+        return committed.getRecord().hasJobEnded() || committed.getRecord().hasStageCompleted()
                 ? recordsBySequence.getOrDefault(committed.getSequence(), committed)
                 : committed;
     }

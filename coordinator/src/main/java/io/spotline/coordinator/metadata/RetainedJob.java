@@ -2,6 +2,7 @@ package io.spotline.coordinator.metadata;
 
 import io.spotline.plan.Resumptions;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.PackedCompletions;
 import io.spotline.protocol.message.DataSaved;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobReport;
@@ -199,9 +200,21 @@ final class RetainedJob {
                                 new Slot(RecordCase.STORE_COPIES, slot.stageIndex())));
             }
         }
-        (slot != null && isBranchStageSlot(slot) ? branchSequences : sequences).add(sequence);
+        boolean isOfBranch = slot != null && isBranchStageSlot(slot);
+        (isOfBranch ? branchSequences : sequences).add(sequence);
         lastSequence = sequence;
-        recordsBySequence.put(sequence, added);
+        recordsBySequence.put(sequence, isOfBranch ? packCompletion(added) : added);
+    }
+
+    private static StateRecord packCompletion(StateRecord added) {
+        if (!added.getRecord().hasStageCompleted()) {
+            return added;
+        }
+        StateRecord.Builder packed = added.toBuilder();
+        packed.getRecordBuilder()
+                .setStageCompleted(
+                        PackedCompletions.packRecord(added.getRecord().getStageCompleted()));
+        return packed.build();
     }
 
     private boolean isBranchStageSlot(Slot slot) {

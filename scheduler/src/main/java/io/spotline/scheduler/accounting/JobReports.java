@@ -10,7 +10,6 @@ import io.spotline.protocol.message.WorkerStatus;
 import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.model.CheckpointState;
 import io.spotline.scheduler.model.JobRun;
-import io.spotline.scheduler.model.Partition;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.Locale;
@@ -135,24 +134,8 @@ public final class JobReports {
             }
         }
         stage.results.sideOutput.addToReport(report);
-        long recordCount = 0;
-        long[] taskMicros = new long[stage.layout.getTaskCount()];
-        long[] taskBytes = new long[taskMicros.length];
-        for (Partition partition : stage.partitions) {
-            int index = partition.task.index;
-            recordCount += partition.recordCount;
-            taskMicros[index] += partition.computeMicros;
-            taskBytes[index] += partition.rawBytes;
-            if (taskMicros[index] / 1e6 > report.getMaxTaskSeconds()) {
-                report.setMaxTaskSeconds(taskMicros[index] / 1e6).setSlowestPartitionIndex(index);
-            }
-            if ((double) taskBytes[index] > report.getMaxPartitionBytes()) {
-                report.setMaxPartitionBytes((double) taskBytes[index])
-                        .setLargestPartitionIndex(index);
-            }
-        }
+        stage.loader.getTaskStatistics().addToReport(report);
         return report.setSourceBytes((double) stage.sourceBytes)
-                .setRecordCount((double) recordCount)
                 .setAdvice(StageAdvice.formatAdvice(stage, report.getMaxTaskSeconds(), nowMicros));
     }
 

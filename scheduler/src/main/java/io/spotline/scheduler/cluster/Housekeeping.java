@@ -49,6 +49,7 @@ final class Housekeeping {
         components.lineage.propagateChanges();
         components.repeater.updateRepetitions();
         components.reclaimer.evictPartitions();
+        jobsById.values().forEach(components.branchUnloader::unloadBranches);
         components.diskArbiter.resolveDeadlock(jobsById.values());
         if (nowMicros >= nextRetryMicros) {
             nextRetryMicros = nowMicros + RETRY_INTERVAL_MICROS;

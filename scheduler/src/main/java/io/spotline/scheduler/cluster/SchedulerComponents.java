@@ -5,6 +5,7 @@ import io.spotline.scheduler.accounting.Accountant;
 import io.spotline.scheduler.accounting.ComputeReconciler;
 import io.spotline.scheduler.accounting.CopyAccountant;
 import io.spotline.scheduler.accounting.Forecaster;
+import io.spotline.scheduler.disk.BranchUnloader;
 import io.spotline.scheduler.disk.DiskArbiter;
 import io.spotline.scheduler.disk.DiskReclaimer;
 import io.spotline.scheduler.dispatch.AttemptClassifier;
@@ -103,6 +104,7 @@ final class SchedulerComponents {
     final RetainedJobs retainedJobs;
     final InventoryQueue inventories;
     final DiskReclaimer reclaimer;
+    final BranchUnloader branchUnloader;
     final DiskArbiter diskArbiter;
     final ProtectionPlanner planner;
     final HealthMonitor health;
@@ -190,6 +192,14 @@ final class SchedulerComponents {
         diskArbiter =
                 new DiskArbiter(fleet, outages, expectedWorkers, attempts, catalog, shards, outbox);
         reclaimer = new DiskReclaimer(fleet, catalog, checkpoints, placement, shards, outbox);
+        branchUnloader =
+                new BranchUnloader(
+                        fleet,
+                        lineage,
+                        locations,
+                        checkpoints,
+                        reclaimer,
+                        config.maxLoadedPartitionCount());
         planner =
                 new ProtectionPlanner(
                         fleet,
@@ -283,6 +293,7 @@ final class SchedulerComponents {
                         config, jobsById, fleet, retirement, controller, expectedWorkers, outbox);
         jobListeners =
                 List.of(
+                        branchUnloader,
                         shardRepairer,
                         locations,
                         replicator,

@@ -31,6 +31,7 @@ final class SchedulingPass {
         planProtection(activeJobs);
         updateLocations(activeJobs);
         leaseWork(runningJobs);
+        runningJobs.forEach(components.branchUnloader::admitRebuilds);
         startTransfers(activeJobs);
     }
 

@@ -32,6 +32,7 @@ final class Takeover {
         outbox = components.outbox;
         this.config = config;
         this.recorder = recorder;
+        components.lineage.startTakeover();
     }
 
     /** Returns whether the records of earlier leaders have all been delivered. */
@@ -80,6 +81,8 @@ final class Takeover {
                                 inheritedStatistics,
                                 billedMicros,
                                 nowMicros);
+            } else {
+                components.lineage.finishTakeover(jobsById.values());
             }
         }
     }
@@ -145,6 +148,7 @@ final class Takeover {
             grace = null;
             components.inventories.adoptCopies();
             components.shardAdoption.adoptShards(true);
+            components.lineage.finishTakeover(jobsById.values());
             components.fleet.getWorkers().forEach(this::subscribeAdoptedAttempts);
         }
     }

@@ -115,15 +115,20 @@ public final class DiskReclaimer {
             StageRun stage = stages.next();
             checkpoints.releaseCheckpoint(stage);
             // The repair of a corrupt checkpoint can bring an obsolete stage back for a while.
-            if (stage.hasActiveReader()) {
-                continue;
-            }
-            shards.deleteGrid(stage);
-            if (deleteCopies(stage)) {
-                placement.removeStage(stage);
+            if (!stage.hasActiveReader() && deleteFiles(stage)) {
                 stages.remove();
             }
         }
+    }
+
+    /** Deletes the shards and, within the rate limit, the copies. Returns whether none remains. */
+    boolean deleteFiles(StageRun stage) {
+        shards.deleteGrid(stage);
+        boolean isDeleted = deleteCopies(stage);
+        if (isDeleted) {
+            placement.removeStage(stage);
+        }
+        return isDeleted;
     }
 
     /**
@@ -149,7 +154,7 @@ public final class DiskReclaimer {
             intervalEndMicros = outbox.getNowMicros() + DELETION_INTERVAL_MICROS;
             deletionCount = 0;
         }
-        for (Partition partition : stage.partitions) {
+        for (Partition partition : stage.getLoadedPartitions()) {
             if (deletionCount >= MAX_DELETIONS_PER_INTERVAL) {
                 return false;
             }

@@ -1,11 +1,14 @@
 package io.spotline.scheduler.lineage;
 
 import io.spotline.plan.SourceSplits;
+import io.spotline.scheduler.model.BranchRun;
 import io.spotline.scheduler.model.CheckpointState;
+import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Partition;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.Task;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +36,36 @@ public final class Lineage {
     private final SequencedSet<Partition> lostFilesWithStoreCopy = new LinkedHashSet<>();
     private final SequencedSet<Partition> unsavedResults = new LinkedHashSet<>();
 
+    private boolean isTakingOver;
+
+    /**
+     * Postpones all decisions on the stages of branches. Until the workers have registered, every
+     * file seems lost, and the demand for it would load its whole branch.
+     */
+    public void startTakeover() {
+        isTakingOver = true;
+    }
+
+    public void finishTakeover(Collection<JobRun> jobs) {
+        isTakingOver = false;
+        for (JobRun job : jobs) {
+            job.branches.getStartedBranches().forEach(this::reviewBranch);
+            job.cache.hits.listIntactHits().forEach(this::reviewBranch);
+        }
+    }
+
+    /** Makes the decisions on the partitions of {@code branch} that have been postponed. */
+    public void reviewBranch(BranchRun branch) {
+        for (StageRun stage : branch.getStages()) {
+            if (stage.isLoaded()
+                    || (!stage.isExcluded()
+                            && (!stage.isCompleted() || stage.lineage.hasWideDemand()))) {
+                stage.partitions.forEach(this::markChanged);
+            }
+        }
+        propagateChanges();
+    }
+
     /** Call after a change to the holders, attempts, result or checkpoint of {@code partition}. */
     public void markChanged(Partition partition) {
         if (partition.isCurrent()) {
@@ -53,7 +86,10 @@ public final class Lineage {
                     stage.isResolved()
                             && SourceSplits.continuesScan(stage.plan.getSource(), index));
         }
-        stage.partitions.forEach(this::markChanged);
+        // The completion of a stand-in follows at once, and that of a replayed stage probably does.
+        if (stage.branch == null || !(isTakingOver || stage.branch.isCached())) {
+            stage.partitions.forEach(this::markChanged);
+        }
         propagateChanges();
         stage.inputEdges.endUnresolvedDemand(changedPartitions);
     }
@@ -88,7 +124,7 @@ public final class Lineage {
 
     public void propagateChanges() {
         for (Partition partition; (partition = changedPartitions.poll()) != null; ) {
-            if (partition.isCurrent()) {
+            if (partition.isCurrent() && !(isTakingOver && partition.stage.branch != null)) {
                 updatePartition(partition);
             }
         }
@@ -99,7 +135,10 @@ public final class Lineage {
         Task task = partition.task;
         boolean isAbsent = partition.isRequired() && !partition.isAvailable();
         boolean mustRestore = isAbsent && partition.isRestorable() && !partition.isRestoring;
-        boolean mustCompute = partition.mustBeComputed();
+        boolean mustCompute =
+                partition.mustBeComputed()
+                        && (stage.branch == null
+                                || stage.job.branches.loaded.requestTasks(stage.branch));
         if (stage.plan.getIsNondeterministic()
                 && partition.isAvailable()
                 && !partition.isIrreplaceable()) {

@@ -106,6 +106,10 @@ public final class LocationPublisher implements JobListener {
         }
     }
 
+    public boolean hasSubscription(StageRun stage) {
+        return subscriptionsByStage.containsKey(stage);
+    }
+
     /** Call after the holders of {@code partition} have changed. */
     public void updateHolders(Partition partition) {
         Subscription subscription = subscriptionsByStage.get(partition.stage);

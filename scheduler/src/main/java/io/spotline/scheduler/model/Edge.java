@@ -50,7 +50,8 @@ public final class Edge {
     void addWideDemand(int demandChange, Queue<Partition> changedPartitions) {
         StageLineage lineage = producer.lineage;
         lineage.wideDemandCount += demandChange;
-        if (lineage.wideDemandCount == Math.max(demandChange, 0)) {
+        if (lineage.wideDemandCount == Math.max(demandChange, 0)
+                && (demandChange > 0 || producer.isLoaded())) {
             lineage.missingIndexes.stream()
                     .forEach(index -> changedPartitions.add(producer.partitions.get(index)));
         }

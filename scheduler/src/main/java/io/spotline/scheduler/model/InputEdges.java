@@ -44,11 +44,16 @@ public final class InputEdges {
     /** Empty until the stage is resolved. */
     private List<StageLayouts.InputShape> shapes = List.of();
 
-    /** The partitions of all narrow edges in order, of which each task reads one range. */
-    private List<Partition> narrowPartitions = List.of();
+    /**
+     * @param partitions those of all narrow edges in order, of which each task reads one range
+     * @param startIndexes the index there of each producer task's first partition or run, followed
+     *     by the size
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record NarrowInput(List<Partition> partitions, int[] startIndexes) {}
 
-    /** The index there of each producer task's first partition or run, followed by the size. */
-    private int[] narrowStartIndexes = {0};
+    /** Null until a task needs it, because it loads the producers. */
+    private @Nullable NarrowInput narrowInput;
 
     /** The number of tasks for which {@link Task#demandsInputs} holds. */
     private int demandingTaskCount;
@@ -101,14 +106,7 @@ public final class InputEdges {
                 partition.addDemand(-partition.demandCount, changedPartitions);
             }
             narrowEdges.set(narrowEdges.indexOf(standInEdge), edge);
-            narrowPartitions =
-                    narrowPartitions.stream()
-                            .map(
-                                    partition ->
-                                            partition.stage == standIn
-                                                    ? producer.partitions.get(partition.index)
-                                                    : partition)
-                            .toList();
+            clearNarrowPartitions();
         }
         edge.addWideDemand(-1, changedPartitions);
         return standInEdge;
@@ -150,15 +148,6 @@ public final class InputEdges {
         shapes = createShapes(edges);
         narrowEdges.addAll(gatheredEdges.values());
         wideEdges.removeIf(edge -> !readsInput(edge.inputIndex));
-        narrowPartitions =
-                narrowEdges.stream().flatMap(edge -> edge.producer.partitions.stream()).toList();
-        narrowStartIndexes =
-                IntStream.rangeClosed(0, narrowPartitions.size())
-                        .filter(
-                                index ->
-                                        index == narrowPartitions.size()
-                                                || narrowPartitions.get(index).startsTask())
-                        .toArray();
         meanTaskBytes =
                 Stream.concat(edges.stream(), gatheredEdges.values().stream())
                                 .filter(edge -> !edge.isSideInput)
@@ -173,10 +162,7 @@ public final class InputEdges {
     public void describeInputs(Task task, TaskSpec.Builder spec) {
         spec.addAllInputs(computeRanges(task));
         if (stage.branch != null) {
-            StageLookup stages =
-                    new StageLookup(
-                            stage.job.submission.getGraph().getPlanVersion(),
-                            index -> stage.job.stages.get(index).plan);
+            StageLookup stages = createStageLookup();
             spec.setBranch(
                             stage.job.branches.plans.describeTask(stage.index).toBuilder()
                                     .putAllSideFileStages(
@@ -194,6 +180,12 @@ public final class InputEdges {
                             .toList(),
                     spec);
         }
+    }
+
+    StageLookup createStageLookup() {
+        return new StageLookup(
+                stage.job.submission.getGraph().getPlanVersion(),
+                index -> stage.job.stages.get(index).plan);
     }
 
     /** Returns what {@code task} reads from each input of the stage's plan. */
@@ -216,13 +208,36 @@ public final class InputEdges {
             return List.of();
         }
         int taskCount = stage.layout.getTaskCount();
-        int producerTaskCount = narrowStartIndexes.length - 1;
-        return narrowPartitions.subList(
-                narrowStartIndexes[
+
+        if (narrowInput == null) {
+            narrowInput = createNarrowInput();
+        }
+        int[] startIndexes = narrowInput.startIndexes;
+        int producerTaskCount = startIndexes.length - 1;
+        return narrowInput.partitions.subList(
+                startIndexes[
                         StageLayouts.computeBoundary(producerTaskCount, taskCount, task.index)],
-                narrowStartIndexes[
+                startIndexes[
                         StageLayouts.computeBoundary(
                                 producerTaskCount, taskCount, task.index + 1)]);
+    }
+
+    private NarrowInput createNarrowInput() {
+        List<Partition> partitions =
+                narrowEdges.stream().flatMap(edge -> edge.producer.partitions.stream()).toList();
+        return new NarrowInput(
+                partitions,
+                IntStream.rangeClosed(0, partitions.size())
+                        .filter(
+                                index ->
+                                        index == partitions.size()
+                                                || partitions.get(index).startsTask())
+                        .toArray());
+    }
+
+    /** Call when the stage or a producer is unloaded, or a producer is replaced. */
+    void clearNarrowPartitions() {
+        narrowInput = null;
     }
 
     /** Returns the stages of which {@code task} reads at least one partition. */

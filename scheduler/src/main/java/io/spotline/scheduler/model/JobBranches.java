@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The branches of one job. A branch has stages only once it has started. */
 public final class JobBranches {
     public final BranchPlans plans;
+    public final LoadedBranches loaded = new LoadedBranches();
     private final JobRun job;
     private final StageGraph graph;
     private final List<ScatterRun> scatters = new ArrayList<>();
@@ -171,6 +172,12 @@ public final class JobBranches {
         return branch == null
                 ? null
                 : branch.stages.get(stageIndex - plans.getFirstStageIndex(branch.index));
+    }
+
+    Stage createStagePlan(int stageIndex) {
+        int branchIndex = plans.findBranchIndex(stageIndex);
+        return plans.createStages(branchIndex)
+                .get(stageIndex - plans.getFirstStageIndex(branchIndex));
     }
 
     /** Starts the pending branch of {@code scatter} with the most input. There must be one. */
@@ -329,6 +336,7 @@ public final class JobBranches {
         runningBranches.remove(branch);
         endedBranches.add(branch);
         branch.stages.forEach(job.heavyStages::remove);
+        branch.stages.forEach(loaded::updateStage);
         ScatterRun scatter = branch.scatter;
         scatter.runningCount--;
         scatter.runningSourceBytes -= branch.sourceBytes;

@@ -6,6 +6,7 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.SideOutput;
+import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferKind;
 import java.util.List;
@@ -74,6 +75,8 @@ public sealed class Partition permits Piece {
 
     /** The most holders that a copy has led to. */
     private byte maxHolderCount;
+
+    private boolean isUnloaded;
 
     Partition(StageRun stage, int index) {
         this(stage, index, Positions.WHOLE_TASK, 0);
@@ -160,9 +163,60 @@ public sealed class Partition permits Piece {
         return !holders.isEmpty() || (codeword != null && codeword.isDecodable());
     }
 
-    /** Returns false once runs have replaced this partition, or a piece has been discarded. */
+    /** Returns false once runs have replaced this partition, or it is discarded or unloaded. */
     public boolean isCurrent() {
-        return stage.partitions.get(index) == this;
+        return !isUnloaded && stage.partitions.get(index) == this;
+    }
+
+    /** Returns whether the stage has freed this object. Loading the stage creates another one. */
+    public boolean isUnloaded() {
+        return isUnloaded;
+    }
+
+    void markUnloaded() {
+        isUnloaded = true;
+    }
+
+    /** Returns whether no worker has, gets or computes the file, and nothing waits for it. */
+    public boolean isIdle() {
+        return holders.isEmpty()
+                && plannedHolders.isEmpty()
+                && codeword == null
+                && demandCount == 0
+                && !isUploading
+                && !isRestoring
+                && task.attempts.isEmpty()
+                && task.division == null
+                && !task.demandsInputs
+                && (objectId != 0 || !stage.isSink());
+    }
+
+    /** Takes the result from {@code record}. The sums of the stage include it already. */
+    void restoreResult(StageCompleted record) {
+        hasResult = true;
+        digest = record.getDigests(index);
+        recordCount = record.getRecordCounts(index);
+        rawBytes = record.getRawBytes(index);
+        storedBytes = record.getStoredBytes(index);
+        computeMicros = record.getComputeMicros(index);
+        adoptObject(record);
+    }
+
+    /** Takes the part file or the checkpoint object from {@code record}, if that has one. */
+    public void adoptObject(StageCompleted record) {
+        recordObject(findObjectId(record), findVersionDigest(record));
+    }
+
+    boolean hasObjectOf(StageCompleted record) {
+        return objectId == findObjectId(record) && versionDigest == findVersionDigest(record);
+    }
+
+    private long findObjectId(StageCompleted record) {
+        return index < record.getObjectIdsCount() ? record.getObjectIds(index) : 0;
+    }
+
+    private long findVersionDigest(StageCompleted record) {
+        return index < record.getVersionDigestsCount() ? record.getVersionDigests(index) : 0;
     }
 
     /** Returns false for a run that follows another one of its task. */

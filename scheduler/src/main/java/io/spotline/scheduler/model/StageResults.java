@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sums over the partitions of one stage that have a result. */
 public final class StageResults {
-    /** The record of the completed stage of a branch, in a job with a cache. */
-    public @Nullable StageCompleted completion;
-
     private final StageRun stage;
     private final SortedMap<Integer, Long> heavyBytesByBucket = new TreeMap<>();
 
@@ -110,10 +107,11 @@ public final class StageResults {
 
     /**
      * Returns the partitions and runs that are results, in the order of their tasks and positions.
+     * An unloaded stage has none.
      */
     public List<Partition> listFiles() {
         List<Partition> files = new ArrayList<>();
-        for (Partition partition : stage.partitions) {
+        for (Partition partition : stage.getLoadedPartitions()) {
             files.addAll(partition.hasResult ? List.of(partition) : getRuns(partition.task));
         }
         return files;
@@ -137,12 +135,28 @@ public final class StageResults {
 
     private void addFile(Partition file, int sign) {
         sideOutput.addFile(file, sign);
-        rawBytes += sign * file.rawBytes;
-        storedBytes += sign * file.storedBytes;
-        long slotMicros = stage.demand.coreCount() * file.computeMicros;
-        computeMicros += sign * slotMicros;
-        stage.job.writtenBytes += stage.isSink() ? 0 : sign * file.storedBytes;
-        stage.job.usefulMicros += sign * slotMicros;
+        addSizes(sign * file.rawBytes, sign * file.storedBytes, sign * file.computeMicros);
+    }
+
+    private void addSizes(long fileRawBytes, long fileStoredBytes, long taskMicros) {
+        rawBytes += fileRawBytes;
+        storedBytes += fileStoredBytes;
+        long slotMicros = stage.demand.coreCount() * taskMicros;
+        computeMicros += slotMicros;
+        stage.job.writtenBytes += stage.isSink() ? 0 : fileStoredBytes;
+        stage.job.usefulMicros += slotMicros;
+    }
+
+    /** Counts all results of {@code record} for an unloaded stage that has none. */
+    void recordResults(StageCompleted record) {
+        for (int row = 0; row < record.getDigestsCount(); row++) {
+            maxTaskMicros = Math.max(maxTaskMicros, record.getComputeMicros(row));
+            addSizes(
+                    record.getRawBytes(row),
+                    record.getStoredBytes(row),
+                    record.getComputeMicros(row));
+            countResult();
+        }
     }
 
     private void countResult() {
@@ -153,9 +167,7 @@ public final class StageResults {
 
     /** Takes over the sums that {@code record} holds only for the whole stage. */
     public void adoptTotals(StageCompleted record) {
-        if (stage.branch != null && stage.job.submission.hasCacheLookup()) {
-            completion = record;
-        }
+
         spilledBytes = record.getSpilledBytes();
         bucketSample = null;
         largestBytesByBucket.clear();
@@ -164,7 +176,7 @@ public final class StageResults {
         addHeavyBuckets(record.getHeavyBucketsList());
         if (record.hasSideOutput()) {
             sideOutput.adoptTotal(record);
-            stage.partitions.forEach(partition -> partition.sideOutput = null);
+            stage.getLoadedPartitions().forEach(partition -> partition.sideOutput = null);
         }
     }
 

@@ -6,19 +6,16 @@ import io.spotline.protocol.message.DivisionKind;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.OutputKind;
 import io.spotline.protocol.message.PartitionKey;
-import io.spotline.protocol.message.PositionRange;
 import io.spotline.protocol.message.SourceTask;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageLayout;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +25,9 @@ public final class StageRun {
 
     public final JobRun job;
     public final int index;
-    public final Stage plan;
+
+    /** Lacks the tasks of its source while the stage is completed and not {@link #isLoaded}. */
+    public Stage plan;
 
     /** Null outside branches. */
     public final @Nullable BranchRun branch;
@@ -70,9 +69,7 @@ public final class StageRun {
 
     public List<Task> tasksByRank = List.of();
 
-    /** The index of each task's first partition; null unless the stage has completed with runs. */
-    private int @Nullable [] firstIndexesByTask;
-
+    public final StageLoader loader = new StageLoader(this);
     public final StageProgress progress = new StageProgress();
     public final StageResults results = new StageResults(this);
 
@@ -222,60 +219,31 @@ public final class StageRun {
         return branch == null ? "" : branch.name;
     }
 
-    /** Creates the tasks and partitions of {@code layout}. All inputs must be complete. */
+    /** Fixes the tasks and partitions, without loading them. All inputs must be complete. */
     public void resolveLayout(StageLayout layout) {
         job.branches.recordResolution(this);
         this.layout = layout;
         inputEdges.fixShapes();
-        partitions =
-                IntStream.range(0, layout.getTaskCount())
-                        .mapToObj(partitionIndex -> new Partition(this, partitionIndex))
-                        .toList();
-        Stream<Task> tasks = partitions.stream().map(partition -> partition.task);
-        if (plan.hasSource()) {
-            // The largest tasks run first, which shortens the stage's tail.
-            tasks =
-                    tasks.sorted(
-                            Comparator.comparingLong(
-                                    task ->
-                                            -plan.getSource()
-                                                    .getTasks(task.index)
-                                                    .getEstimatedBytes()));
-        }
-        tasksByRank = tasks.toList();
-        for (int rank = 0; rank < tasksByRank.size(); rank++) {
-            tasksByRank.get(rank).setRank(rank);
-        }
+        loader.reset(layout.getTaskCount());
         if (ConditionalStages.isConditional(plan)) {
             sourceBytes = sumSourceBytes();
             job.addUsedStage(this);
         }
     }
 
+    /** Returns whether the objects of {@link #partitions} exist; see {@link StageLoader}. */
+    public boolean isLoaded() {
+        return loader.isLoaded();
+    }
+
+    /** Returns no partitions if the stage is unloaded, and so has no holders and no attempts. */
+    public List<Partition> getLoadedPartitions() {
+        return isLoaded() ? partitions : List.of();
+    }
+
     /** Replaces the partition of each task that has runs in {@code record} by one per run. */
     public void createRunPartitions(StageCompleted record) {
-        int rowCount = record.getTaskIndexesCount();
-        List<Partition> rows = new ArrayList<>(rowCount);
-        int[] firstIndexes = new int[partitions.size() + 1];
-        for (int row = 0; row < rowCount; row++) {
-            int taskIndex = record.getTaskIndexes(row);
-            boolean isLast = row + 1 == rowCount || record.getTaskIndexes(row + 1) != taskIndex;
-            PositionRange range =
-                    Positions.createRange(
-                            record.getFirstPositions(row),
-                            isLast ? Positions.END : record.getFirstPositions(row + 1));
-            Partition partition =
-                    range.equals(Positions.WHOLE_TASK)
-                            ? partitions.get(taskIndex)
-                            : new Partition(this, taskIndex, range, record.getDigests(row));
-            partition.renumber(row);
-            partition.task.setRank(row);
-            rows.add(partition);
-            firstIndexes[taskIndex + 1] = row + 1;
-        }
-        firstIndexesByTask = firstIndexes;
-        partitions = List.copyOf(rows);
-        tasksByRank = rows.stream().map(partition -> partition.task).toList();
+        loader.createRunPartitions(record);
         lineage.missingIndexes.clear();
         lineage.runnableRanks.clear();
         lineage.restorableIndexes.clear();
@@ -286,7 +254,7 @@ public final class StageRun {
     }
 
     public boolean hasRunPartitions() {
-        return firstIndexesByTask != null;
+        return loader.hasRuns();
     }
 
     /** Returns whether a file with {@code key} is a piece of its task's division. */
@@ -301,6 +269,7 @@ public final class StageRun {
         if (taskIndex < 0 || taskIndex >= layout.getTaskCount()) {
             return null;
         }
+        int[] firstIndexesByTask = loader.getFirstIndexesByTask();
         if (firstIndexesByTask == null) {
             return runId == 0 || !progress.isCompletionProposed ? partitions.get(taskIndex) : null;
         }
@@ -329,7 +298,7 @@ public final class StageRun {
 
     /** Returns the partitions, and the runs of divided tasks. */
     public Stream<Partition> streamFiles() {
-        return partitions.stream()
+        return getLoadedPartitions().stream()
                 .flatMap(
                         partition ->
                                 partition.task.division == null

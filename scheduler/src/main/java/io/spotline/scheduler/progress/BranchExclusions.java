@@ -100,7 +100,8 @@ public final class BranchExclusions {
      * No partition of the branch is required any more, so its attempts are cancelled as unneeded.
      */
     private void stopTasks(BranchRun branch) {
-        branch.getStages().forEach(stage -> stage.partitions.forEach(lineage::markChanged));
+        branch.getStages()
+                .forEach(stage -> stage.getLoadedPartitions().forEach(lineage::markChanged));
     }
 
     /**

@@ -34,7 +34,7 @@ final class JobCommits {
                 .toList();
     }
 
-    private static boolean isAccepted(StageRun stage) {
+    static boolean isAccepted(StageRun stage) {
         BranchRun branch = stage.branch;
         if (branch == null) {
             return !stage.plan.getIsTemplate();

@@ -3,6 +3,7 @@ package io.spotline.scheduler.progress;
 import io.spotline.protocol.DefinitionSet;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.JobStates;
+import io.spotline.protocol.PackedCompletions;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.Failure;
@@ -287,33 +288,39 @@ public final class JobProgress {
         lineage.activateStage(stage);
     }
 
-    public void applyCompletion(JobRun job, StageCompleted record, long timeMicros) {
-        StageRun stage = job.stages.get(record.getStageIndex());
+    private void adoptPartitions(StageRun stage, StageCompleted record) {
         if (record.getTaskIndexesCount() > 0 && !stage.hasRunPartitions()) {
             // An earlier leader has proposed the record, so no task has started.
             stage.partitions.forEach(partition -> lineage.updateDemand(partition.task, false));
             stage.createRunPartitions(record);
         }
         for (Partition partition : stage.partitions) {
-            int index = partition.index;
             if (!partition.hasResult) {
                 stage.results.recordResult(partition, describeResult(record, partition));
-                partition.recordObject(
-                        stage.isSink() || stage.plan.getIsNondeterministic()
-                                ? record.getObjectIds(index)
-                                : 0,
-                        index < record.getVersionDigestsCount()
-                                ? record.getVersionDigests(index)
-                                : 0);
+                partition.adoptObject(record);
                 lineage.markChanged(partition);
             }
         }
+    }
+
+    /** {@code completion} may be packed. */
+    public void applyCompletion(JobRun job, StageCompleted completion, long timeMicros) {
+        StageCompleted record = PackedCompletions.unpackRecord(completion);
+        StageRun stage = job.stages.get(record.getStageIndex());
+        if (stage.isLoaded()) {
+            adoptPartitions(stage, record);
+        } else {
+            stage.loader.adoptResults(record);
+        }
+        stage.loader.saveCompletion(completion);
         stage.lineage.scanWaitingIndexes.clear();
         // isCompleted is part of the sort key of runnableStages.
         job.runnableStages.remove(stage);
         markCompletionProposed(stage);
         stage.progress.isCompleted = true;
-        job.runnableStages.add(stage);
+        if (stage.isLoaded()) {
+            job.runnableStages.add(stage);
+        }
         stage.progress.endMicros = timeMicros;
         stage.progress.completionIndex = job.completionMicros.size();
         ledger.updateStage(stage);

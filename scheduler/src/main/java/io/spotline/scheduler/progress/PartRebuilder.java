@@ -65,9 +65,12 @@ public final class PartRebuilder {
     public static boolean isRebuilding(JobRun job) {
         return !job.isEnding
                 && job.completionMicros.size() == job.usedStageCount
-                && !JobCommits.listPartsByOutputName(job).values().stream()
-                        .flatMap(List::stream)
-                        .allMatch(Partition::isAvailable);
+                && job.stages.stream()
+                        .anyMatch(
+                                stage ->
+                                        stage.isSink()
+                                                && JobCommits.isAccepted(stage)
+                                                && !stage.lineage.missingIndexes.isEmpty());
     }
 
     /** The stored segments may be lost too, or belong to the job that this one resumes. */

@@ -170,7 +170,10 @@ public final class PartitionCatalog {
     }
 
     public void addHolder(Partition partition, WorkerState worker) {
-        if (partition instanceof Piece piece && !piece.isCurrent()) {
+        if (partition.isUnloaded()) {
+            // The stage was unloaded while the worker was unreachable.
+            addHolder(partition.stage.partitions.get(partition.index), worker);
+        } else if (partition instanceof Piece piece && !piece.isCurrent()) {
             deleteCopy(piece, worker);
         } else if (!partition.holders.contains(worker)) {
             boolean wasAvailable = partition.isAvailable();

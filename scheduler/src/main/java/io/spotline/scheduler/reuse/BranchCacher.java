@@ -27,7 +27,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Gives a job the branches of its cache as completed ones, and has its other branches saved. The
@@ -239,7 +238,7 @@ public final class BranchCacher implements JobListener {
             if (stage.isSink() || stage.isGathered()) {
                 cached.setLayout(stage.layout)
                         .setCompletion(
-                                Objects.requireNonNull(stage.results.completion).toBuilder()
+                                stage.loader.readCompletion().toBuilder()
                                         .clearStageIndex()
                                         .clearCoreCount()
                                         .clearComputeMicros()

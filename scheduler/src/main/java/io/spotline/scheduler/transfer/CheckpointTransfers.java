@@ -139,7 +139,7 @@ public final class CheckpointTransfers implements JobListener {
     public void applyRelease(StageRun stage) {
         suspendCheckpoint(stage);
         stage.checkpoint.state = CheckpointState.RELEASED;
-        stage.partitions.forEach(unsavedPartitions::remove);
+        stage.getLoadedPartitions().forEach(unsavedPartitions::remove);
         stage.lineage.restorableIndexes.stream()
                 .mapToObj(stage.partitions::get)
                 .forEach(lineage::markChanged);
@@ -161,7 +161,12 @@ public final class CheckpointTransfers implements JobListener {
         if (stage.checkpoint.state != CheckpointState.RELEASED) {
             suspendCheckpoint(stage);
             stage.checkpoint.state = CheckpointState.SAVED;
-            for (Partition partition : stage.partitions) {
+            // The demand for a gathered stage needs its partitions anyway.
+            boolean needsPartitions = stage.isLoaded() || stage.isGathered();
+            if (!needsPartitions) {
+                stage.loader.adoptObjectIds(objectIds);
+            }
+            for (Partition partition : needsPartitions ? stage.partitions : List.<Partition>of()) {
                 partition.recordObject(objectIds.get(partition.index));
                 lineage.markChanged(partition);
                 // Promise: progress never rolls back past a saved checkpoint.

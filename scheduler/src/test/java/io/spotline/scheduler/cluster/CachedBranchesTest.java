@@ -398,6 +398,10 @@ class CachedBranchesTest {
         SplittableRandom random = new SplittableRandom(seed);
         Set<Integer> damagedIndexes = new HashSet<>();
         isDamaged = damagedIndexes::contains;
+        if (seed >= 100) {
+            cluster.maxLoadedPartitionCount = 0;
+            cluster.replaceLeader();
+        }
         workerIds.add(2L);
         submitJob();
         for (int step = 0; step < 150 && !cluster.isCommitDecided(); step++) {
@@ -426,6 +430,6 @@ class CachedBranchesTest {
     }
 
     static IntStream generateSeeds() {
-        return IntStream.range(0, 100);
+        return IntStream.range(0, 200);
     }
 }

@@ -116,13 +116,16 @@ final class ScriptedCluster {
     /** By stage index, for the jobs that are submitted next. */
     final Map<Integer, CommandResources> resourcesByStageIndex = new HashMap<>();
 
+    /** For the next leader. */
+    int maxLoadedPartitionCount = SchedulerConfig.DEFAULT_MAX_LOADED_PARTITION_COUNT;
+
     private Scheduler scheduler = createScheduler();
     private long nowMicros = 1_000_000;
 
     private Scheduler createScheduler() {
         return new ClusterScheduler(
-                new SchedulerConfig(
-                        leaderEpoch, 0, 1, GRACE_MICROS, 10_000, 1_000_000, autoscaling));
+                new SchedulerConfig(leaderEpoch, 0, 1, GRACE_MICROS, 10_000, 1_000_000, autoscaling)
+                        .withMaxLoadedPartitionCount(maxLoadedPartitionCount));
     }
 
     /** Starts a scheduler from the committed records. No worker is registered with it. */

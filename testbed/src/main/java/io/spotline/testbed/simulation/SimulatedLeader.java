@@ -121,7 +121,8 @@ final class SimulatedLeader {
                                 tickMicros,
                                 EventQueue.toMicros(ACCOUNTING_INTERVAL_SECONDS),
                                 cluster.fleet.autoscaling(),
-                                cluster.sampling.factor()));
+                                cluster.sampling.factor(),
+                                SchedulerConfig.DEFAULT_MAX_LOADED_PARTITION_COUNT));
         cluster.checker.recordElection();
         cluster.pieceChecker.recordElection();
         lastScheduleMicros = clock.getNowMicros() - tickMicros;

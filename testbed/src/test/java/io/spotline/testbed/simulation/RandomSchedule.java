@@ -79,12 +79,21 @@ final class RandomSchedule {
             long seed,
             Function<SchedulerConfig, Scheduler> schedulerFactory,
             UnaryOperator<FleetProfile> fleetChange) {
+        this(
+                seed,
+                schedulerFactory,
+                fleetChange,
+                random -> RandomJobs.generateJob(random, /* readsShufflesLocally= */ seed < 0));
+    }
+
+    RandomSchedule(
+            long seed,
+            Function<SchedulerConfig, Scheduler> schedulerFactory,
+            UnaryOperator<FleetProfile> fleetChange,
+            Function<SplittableRandom, JobProfile> generateJob) {
         random = new SplittableRandom(seed);
         List<JobProfile> profiles =
-                Stream.generate(
-                                () ->
-                                        RandomJobs.generateJob(
-                                                random, /* readsShufflesLocally= */ seed < 0))
+                Stream.generate(() -> generateJob.apply(random))
                         .limit(random.nextInt(3) == 0 ? random.nextInt(2, 4) : 1)
                         .toList();
         List<StageProfile> stages =

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
  */
 class RandomScheduleTest {
     private static final int DEFAULT_SEED_COUNT = 400;
+    private static final int BRANCH_SEED_COUNT = 200;
     private static final int MAX_LISTED_FAILURE_COUNT = 40;
 
     @Test
@@ -53,6 +54,31 @@ class RandomScheduleTest {
                 .isEmpty();
     }
 
+    @Test
+    void keepsPromisesWhileUnloadingBranches() {
+        assertThat(
+                        LongStream.range(
+                                        0,
+                                        Integer.getInteger("spotline.seedCount", BRANCH_SEED_COUNT))
+                                .parallel()
+                                .mapToObj(seed -> findFailure(seed, createBranchSchedule(seed)))
+                                .flatMap(Optional::stream))
+                .isEmpty();
+    }
+
+    private static RandomSchedule createBranchSchedule(long seed) {
+        return new RandomSchedule(
+                seed,
+                config ->
+                        new ClusterScheduler(
+                                config.withMaxLoadedPartitionCount(10 * (int) (seed % 3))),
+                UnaryOperator.identity(),
+                random ->
+                        BranchProfiles.createFullSize(random.nextInt(2, 9), false)
+                                .scaleData(2e-5)
+                                .scaleWorkTo(random.nextDouble(20, 300)));
+    }
+
     private static void runSchedules(UnaryOperator<FleetProfile> fleetChange) {
         Long debugSeed = Long.getLong("spotline.seed");
         if (debugSeed != null) {
@@ -82,7 +108,10 @@ class RandomScheduleTest {
     }
 
     static Optional<String> findFailure(long seed, UnaryOperator<FleetProfile> fleetChange) {
-        RandomSchedule schedule = new RandomSchedule(seed, ClusterScheduler::new, fleetChange);
+        return findFailure(seed, new RandomSchedule(seed, ClusterScheduler::new, fleetChange));
+    }
+
+    private static Optional<String> findFailure(long seed, RandomSchedule schedule) {
         try {
             schedule.runSchedule();
             return Optional.empty();

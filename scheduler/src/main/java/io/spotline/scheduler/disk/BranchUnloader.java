@@ -1,0 +1,148 @@
+package io.spotline.scheduler.disk;
+
+import io.spotline.scheduler.lineage.Lineage;
+import io.spotline.scheduler.lineage.LocationPublisher;
+import io.spotline.scheduler.model.BranchRun;
+import io.spotline.scheduler.model.CheckpointState;
+import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.JobListener;
+import io.spotline.scheduler.model.JobRun;
+import io.spotline.scheduler.model.LoadedBranches;
+import io.spotline.scheduler.model.Partition;
+import io.spotline.scheduler.model.StageRun;
+import io.spotline.scheduler.transfer.CheckpointTransfers;
+import java.util.List;
+
+/**
+ * Bounds the partitions that the leader and the workers keep for a job's ended branches, apart from
+ * the gathered ones. The oldest branches lose their files and are unloaded, and a rebuild loads
+ * only as many as keep the slots busy. See journal/leader-memory.md.
+ */
+public final class BranchUnloader implements JobListener {
+    /** Bounds the time of one call. */
+    private static final int MAX_VISITED_BRANCH_COUNT = 512;
+
+    private final Fleet fleet;
+    private final Lineage lineage;
+    private final LocationPublisher locations;
+    private final CheckpointTransfers checkpoints;
+    private final DiskReclaimer reclaimer;
+    private final int maxLoadedPartitionCount;
+
+    public BranchUnloader(
+            Fleet fleet,
+            Lineage lineage,
+            LocationPublisher locations,
+            CheckpointTransfers checkpoints,
+            DiskReclaimer reclaimer,
+            int maxLoadedPartitionCount) {
+        this.fleet = fleet;
+        this.lineage = lineage;
+        this.locations = locations;
+        this.checkpoints = checkpoints;
+        this.reclaimer = reclaimer;
+        this.maxLoadedPartitionCount = maxLoadedPartitionCount;
+    }
+
+    @Override
+    public void addJob(JobRun job) {
+        job.branches.loaded.setMaxPartitionCount(maxLoadedPartitionCount);
+    }
+
+    /** Call after the leases of a pass. Beyond the limit, an idle fleet gets one more branch. */
+    public void admitRebuilds(JobRun job) {
+        LoadedBranches loaded = job.branches.loaded;
+        boolean needsWork = fleet.hasIdleSlot() || job.load == 0;
+        for (BranchRun branch;
+                (needsWork || loaded.hasRoomForRebuild())
+                        && (branch = loaded.admitWaitingBranch()) != null;
+                needsWork = false) {
+            lineage.reviewBranch(branch);
+        }
+    }
+
+    public void unloadBranches(JobRun job) {
+        LoadedBranches loaded = job.branches.loaded;
+        for (int remainingCount = Math.min(MAX_VISITED_BRANCH_COUNT, loaded.getBranchCount());
+                remainingCount > 0 && loaded.exceedsLimit() && !job.isEnding;
+                remainingCount--) {
+            lineage.propagateChanges();
+            BranchRun branch = loaded.rotateBranches();
+            if (!loaded.isWaiting(branch)
+                    && branch.getStages().stream().noneMatch(BranchUnloader::isActive)
+                    && (saveGatheredStages(job, branch) || loaded.exceedsHardLimit())
+                    && unloadStages(branch)) {
+                loaded.removeBranch(branch);
+            }
+        }
+    }
+
+    private static boolean isActive(StageRun stage) {
+        return stage.hasPendingWork()
+                || !stage.attempts.isEmpty()
+                || !stage.lineage.runnableRanks.isEmpty();
+    }
+
+    /**
+     * Without the files of its branch, each loss of a gathered partition repeats the whole branch.
+     * So a job that has had a rebuild saves the gathered stages first, whatever its policy.
+     *
+     * @return false while their checkpoints are awaited
+     */
+    private boolean saveGatheredStages(JobRun job, BranchRun branch) {
+        List<StageRun> gatheredStages =
+                branch.getStages().stream()
+                        .filter(
+                                stage ->
+                                        stage.isGathered()
+                                                && stage.isRetained()
+                                                && stage.isResolved())
+                        .toList();
+        if (job.counters.getRebuiltPartitionCount() > 0) {
+            gatheredStages.stream()
+                    .filter(stage -> stage.checkpoint.state == CheckpointState.NONE)
+                    .forEach(checkpoints::startCheckpoint);
+        }
+        return gatheredStages.stream().noneMatch(BranchUnloader::isBeingSaved);
+    }
+
+    private static boolean isBeingSaved(StageRun stage) {
+        return switch (stage.checkpoint.state) {
+            case PENDING, PROPOSED -> true;
+            case SAVED -> !stage.getLoadedPartitions().stream().allMatch(Partition::isCheckpointed);
+            case NONE, RELEASED -> false;
+        };
+    }
+
+    /**
+     * Returns whether only gathered stages are left, and the incomplete ones of a failed branch.
+     */
+    private boolean unloadStages(BranchRun branch) {
+        boolean isUnloaded = true;
+        for (StageRun stage : branch.getStages()) {
+            if (stage.isLoaded() && stage.isCompleted() && !stage.isGathered()) {
+                isUnloaded &= unloadStage(stage);
+            }
+        }
+        return isUnloaded;
+    }
+
+    private boolean unloadStage(StageRun stage) {
+        if (isBeingSaved(stage) || stage.lineage.hasWideDemand() || !reclaimer.deleteFiles(stage)) {
+            return false;
+        }
+        if (stage.checkpoint.state == CheckpointState.NONE) {
+            // That deletes its store copies, and their list in the replicated state.
+            checkpoints.releaseCheckpoint(stage);
+        }
+        lineage.propagateChanges();
+        // The dispatcher and the subscriptions refer to tasks and partitions.
+        if (stage.job.runnableStages.contains(stage)
+                || locations.hasSubscription(stage)
+                || !stage.partitions.stream().allMatch(Partition::isIdle)) {
+            return false;
+        }
+        stage.loader.unloadStage();
+        return true;
+    }
+}
