@@ -139,6 +139,18 @@ def download_jar(artifact: str, directory: Path) -> Path:
     return directory / f"{name}-{version}.jar"
 
 
+def build_jar(installation: Path, directory: Path, *sources: Path) -> Path:
+    """Compile sources against the jars of installation, into job.jar in directory."""
+    tools = get_java_path().parent
+    classes, jar = directory / "classes", directory / "job.jar"
+    class_path = installation / "lib" / "*"
+    subprocess.run(
+        [tools / "javac", "-cp", class_path, "-d", classes, *sources], check=True
+    )
+    subprocess.run([tools / "jar", "cf", jar, "-C", classes, "."], check=True)
+    return jar
+
+
 def run_example_main(class_name: str, *arguments: object) -> None:
     class_path = f"{LIBRARY_DIRECTORY / 'spotline.jar'}{os.pathsep}{EXAMPLES_JAR}"
     command = [get_java_path(), "-cp", class_path, f"io.spotline.examples.{class_name}"]
@@ -154,8 +166,9 @@ class Benchmark:
             parser.error("JAVA_HOME must name a JDK 25")
         # Raising lets the context managers stop their processes.
         signal.signal(signal.SIGTERM, lambda number, _frame: sys.exit(128 + number))
-        # Builds the checkout if it has changed.
-        subprocess.run([SPOTLINE, "--help"], stdout=subprocess.DEVNULL, check=True)
+        if not getattr(self.options, "installation", None):
+            # Builds the checkout if it has changed.
+            subprocess.run([SPOTLINE, "--help"], stdout=subprocess.DEVNULL, check=True)
         self.scratch_directory: Path = self.options.scratch.resolve()
         (self.scratch_directory / "logs").mkdir(parents=True, exist_ok=True)
         self.options.results.parent.mkdir(parents=True, exist_ok=True)

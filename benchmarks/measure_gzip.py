@@ -13,8 +13,9 @@ import zlib
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from harness import REPOSITORY, parse_positive_count, parse_shape
+from harness import REPOSITORY, build_jar, parse_positive_count, parse_shape
 
+JOB_SOURCE = REPOSITORY / "benchmarks" / "gzip" / "SumReads.java"
 SEGMENT_COUNT = 4
 READS_PER_SEGMENT = 170_000
 READ_LENGTH = 150
@@ -57,18 +58,6 @@ def write_input(path: Path, byte_count: int, seed: int) -> int:
     return total
 
 
-def build_jar(installation: Path, directory: Path) -> Path:
-    tools = Path(os.environ["JAVA_HOME"], "bin")
-    source = REPOSITORY / "benchmarks" / "gzip" / "SumReads.java"
-    classes, jar = directory / "classes", directory / "job.jar"
-    class_path = installation / "lib" / "*"
-    subprocess.run(
-        [tools / "javac", "-cp", class_path, "-d", classes, source], check=True
-    )
-    subprocess.run([tools / "jar", "cf", jar, "-C", classes, "."], check=True)
-    return jar
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
@@ -105,7 +94,7 @@ def main() -> None:
             [
                 options.installation / "bin" / "spotline",
                 "run",
-                build_jar(options.installation, Path(directory)),
+                build_jar(options.installation, Path(directory), JOB_SOURCE),
                 "SumReads",
                 f"--input={reads}",
                 f"--output={output}",

@@ -19,7 +19,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from harness import REPOSITORY, SPOTLINE, parse_positive_count
+from harness import REPOSITORY, SPOTLINE, build_jar, parse_positive_count
 
 HOST = "10.202.0.1"
 COORDINATOR_PORT = 7000
@@ -66,17 +66,7 @@ class Cluster:
             run_command(self.spotline, "credentials", "create", self.credentials)
         run_command(self.spotline, "create-cache")
         source = REPOSITORY / "benchmarks" / "side-files" / "ReferenceJob.java"
-        tools = Path(os.environ["JAVA_HOME"], "bin")
-        classes = self.directory / "classes"
-        run_command(
-            tools / "javac",
-            "-cp",
-            self.options.installation / "lib" / "*",
-            "-d",
-            classes,
-            source,
-        )
-        run_command(tools / "jar", "cf", self.directory / "job.jar", "-C", classes, ".")
+        build_jar(self.options.installation, self.directory, source)
         self.start_process(
             self.spotline,
             "store",
