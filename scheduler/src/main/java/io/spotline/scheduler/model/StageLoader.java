@@ -182,6 +182,7 @@ public final class StageLoader {
             saveCompletion(changed.build());
         }
         stage.partitions.forEach(Partition::markUnloaded);
+        stage.trimAttempts();
         stage.inputEdges.clearNarrowPartitions();
         stage.outputEdges.forEach(edge -> edge.consumer.inputEdges.clearNarrowPartitions());
         keepOnlyRecord(record);

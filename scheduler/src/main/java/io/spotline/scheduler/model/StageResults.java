@@ -23,7 +23,7 @@ public final class StageResults {
     /**
      * The tasks whose runs cover all positions, until the stage completes. They count as results.
      */
-    private final Map<Task, List<Piece>> runsByTask = new HashMap<>();
+    private Map<Task, List<Piece>> runsByTask = new HashMap<>();
 
     /** Null before the first sampled file, and once the completion record has the heavy buckets. */
     private @Nullable BucketSample bucketSample;
@@ -168,6 +168,8 @@ public final class StageResults {
     /** Takes over the sums that {@code record} holds only for the whole stage. */
     public void adoptTotals(StageCompleted record) {
 
+        runsByTask = new HashMap<>(runsByTask);
+        stage.trimAttempts();
         spilledBytes = record.getSpilledBytes();
         bucketSample = null;
         largestBytesByBucket.clear();

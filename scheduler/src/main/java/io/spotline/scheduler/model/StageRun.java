@@ -81,7 +81,7 @@ public final class StageRun {
     public final StageCopies copies = new StageCopies();
     public final StageRisk risk = new StageRisk();
 
-    public final Set<Attempt> attempts = new LinkedHashSet<>();
+    public Set<Attempt> attempts = new LinkedHashSet<>();
     public final LocalityDelay localityDelay = new LocalityDelay(this);
 
     StageRun(JobRun job, int index, Stage plan) {
@@ -228,6 +228,15 @@ public final class StageRun {
         if (ConditionalStages.isConditional(plan)) {
             sourceBytes = sumSourceBytes();
             job.addUsedStage(this);
+        }
+    }
+
+    /**
+     * Frees the table of {@link #attempts} if it is empty. A hash table never shrinks by itself.
+     */
+    void trimAttempts() {
+        if (attempts.isEmpty()) {
+            attempts = new LinkedHashSet<>();
         }
     }
 
