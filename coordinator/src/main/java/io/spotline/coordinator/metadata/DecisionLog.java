@@ -3,9 +3,16 @@ package io.spotline.coordinator.metadata;
 import io.spotline.protocol.message.ClockOffset;
 import io.spotline.protocol.message.DecisionEntry;
 import io.spotline.protocol.message.StateImage;
+import io.spotline.storage.object.ListPage;
+import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.ParallelTransfers;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
 
 /**
  * The numbered log in the object store. Numbers are consecutive from 1, and each is claimed by a
@@ -18,6 +25,11 @@ public final class DecisionLog {
             new NumberedEntry(0, DecisionEntry.getDefaultInstance());
 
     static final int MAX_DELTA_COUNT = 128;
+
+    /** A large state is repeated less often: after one delta for each of this many of its bytes. */
+    private static final int FULL_ENTRY_BYTES_PER_DELTA = 32 << 10;
+
+    static final int MAX_LARGE_STATE_DELTA_COUNT = 1024;
 
     /** Far more than a replay reads, so that the log also documents the last few nights. */
     static final int RETAINED_ENTRY_COUNT = 4096;
@@ -40,6 +52,9 @@ public final class DecisionLog {
     private final ObjectStore store;
     private final StoreLayout layout;
 
+    /** The last entry that this instance has found. */
+    private volatile long foundNumber;
+
     public DecisionLog(ObjectStore store, StoreLayout layout) {
         this.store = store;
         this.layout = layout;
@@ -50,12 +65,19 @@ public final class DecisionLog {
     }
 
     /**
-     * Returns the last entry, with a number of requests logarithmic in its distance from the hint.
-     * Without a usable hint it lists the log, whose old entries an operator may have deleted.
+     * Returns the last entry, with a number of requests logarithmic in its distance from the hint,
+     * or without a usable hint in the length of the log.
      */
     public NumberedEntry readLastEntry(long numberHint) throws IOException {
-        long presentNumber =
-                numberHint > 0 && containsEntry(numberHint) ? numberHint : listLastNumber();
+        long hint = Math.max(numberHint, foundNumber);
+        long number = hint > 0 && containsEntry(hint) ? searchLastNumber(hint) : findLastNumber();
+        foundNumber = number;
+        return number == 0 ? START : readEntry(number);
+    }
+
+    /** Returns an entry at or after {@code firstNumber} whose successor is absent. */
+    private long searchLastNumber(long firstNumber) throws IOException {
+        long presentNumber = firstNumber;
         long step = 1;
         while (containsEntry(presentNumber + step)) {
             presentNumber += step;
@@ -66,13 +88,45 @@ public final class DecisionLog {
                 presentNumber += step;
             }
         }
-        return presentNumber == 0 ? START : readEntry(presentNumber);
+        return presentNumber;
     }
 
-    private long listLastNumber() throws IOException {
-        String prefix = layout.getDecisionsUri();
-        return store.listObjects(prefix).stream()
-                .map(object -> object.uri().substring(prefix.length()))
+    /** Lists only a short log, or one from whose middle an operator has deleted entries. */
+    private long findLastNumber() throws IOException {
+        long firstNumber = RETAINED_ENTRY_COUNT;
+        if (!containsEntry(firstNumber)) {
+            ListPage page = store.listPage(layout.getDecisionsUri(), /* recursive= */ true, null);
+            firstNumber = findMaxNumber(page.objects());
+            if (page.nextToken() == null) {
+                return firstNumber;
+            }
+        }
+        if (firstNumber >= RETAINED_ENTRY_COUNT) {
+            long number = searchLastNumber(firstNumber);
+            if (!precedesGap(number)) {
+                return searchLastNumber(number);
+            }
+        }
+        return findMaxNumber(store.listObjects(layout.getDecisionsUri()));
+    }
+
+    /** Returns whether entries follow {@code number}, although its successor is absent. */
+    private boolean precedesGap(long number) throws IOException {
+        if (store.headObject(layout.getDecisionUri(number)).length() == 0) {
+            return true;
+        }
+        for (long step = 2; step <= RETAINED_ENTRY_COUNT; step *= 2) {
+            if (containsEntry(number + step)) {
+                // A leader may have appended both since the search.
+                return !containsEntry(number + 1);
+            }
+        }
+        return false;
+    }
+
+    private long findMaxNumber(List<ObjectInfo> objects) {
+        return objects.stream()
+                .map(object -> object.uri().substring(layout.getDecisionsUri().length()))
                 .filter(name -> name.matches("[0-9]{12}"))
                 .mapToLong(Long::parseLong)
                 .max()
@@ -110,10 +164,12 @@ public final class DecisionLog {
 
     /** Returns the whole state as of {@code last}. */
     public StateImage replayEntries(NumberedEntry last) throws IOException {
+        Map<Long, StateImage> changesByNumber = new ConcurrentSkipListMap<>();
+        ParallelTransfers.transferAll(
+                LongStream.range(last.entry().getFullEntryNumber(), last.number()).boxed().toList(),
+                number -> changesByNumber.put(number, readEntry(number).getChanges()));
         MetadataState state = new MetadataState();
-        for (long number = last.entry().getFullEntryNumber(); number < last.number(); number++) {
-            state.applyImage(readEntry(number).getChanges());
-        }
+        changesByNumber.values().forEach(state::applyImage);
         state.applyImage(last.getChanges());
         return state.createImage(0);
     }
@@ -130,10 +186,34 @@ public final class DecisionLog {
     public static NumberedEntry createNextEntry(
             NumberedEntry last, int groupEpoch, MetadataState state) {
         DecisionEntry previous = last.entry();
+        long maxDeltaCount =
+                Math.clamp(
+                        previous.getFullEntryBytes() / FULL_ENTRY_BYTES_PER_DELTA,
+                        MAX_DELTA_COUNT,
+                        MAX_LARGE_STATE_DELTA_COUNT);
         boolean needsFullEntry =
-                last.number() - previous.getFullEntryNumber() >= MAX_DELTA_COUNT
+                last.number() - previous.getFullEntryNumber() >= maxDeltaCount
                         || previous.getDeltaBytes()
                                 > Math.max(MIN_DELTA_BYTES, previous.getFullEntryBytes());
+        return createNextEntry(last, groupEpoch, state, needsFullEntry);
+    }
+
+    /**
+     * Like {@link #createNextEntry}, but leaves a full entry that is due to its successor, because
+     * a takeover waits for this one.
+     */
+    public static NumberedEntry createTakeoverEntry(
+            NumberedEntry last, int groupEpoch, MetadataState state) {
+        return createNextEntry(
+                last,
+                groupEpoch,
+                state,
+                last.number() - last.entry().getFullEntryNumber()
+                        >= 2 * MAX_LARGE_STATE_DELTA_COUNT);
+    }
+
+    private static NumberedEntry createNextEntry(
+            NumberedEntry last, int groupEpoch, MetadataState state, boolean needsFullEntry) {
         long baseSequence = needsFullEntry ? 0 : last.getChanges().getPosition().getSequence();
         return createEntry(last, groupEpoch, state.createImage(baseSequence));
     }

@@ -1,9 +1,10 @@
 package io.spotline.coordinator.metadata;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.StoredEnvelope;
 import io.spotline.storage.object.LocalFiles;
@@ -56,7 +57,10 @@ public final class StoredFormat {
     public static <T> T decodeMessage(byte[] bytes, Parser<T> parser, Object origin)
             throws UnusableStateException {
         try {
-            StoredEnvelope envelope = StoredEnvelope.parseFrom(bytes);
+            // The payload is a view of bytes. Its own parser copies, so the result keeps no view.
+            CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+            input.enableAliasing(true);
+            StoredEnvelope envelope = StoredEnvelope.parseFrom(input);
             if (envelope.getFormatVersion() > FORMAT_VERSION) {
                 throw new NewerFormatException(
                         "%s has format version %d, but this release reads only up to %d; upgrade it"
@@ -67,7 +71,9 @@ public final class StoredFormat {
                 throw new UnusableStateException(origin + " is corrupt: checksum mismatch");
             }
             return parser.parseFrom(envelope.getPayload());
-        } catch (InvalidProtocolBufferException e) {
+        } catch (UnusableStateException e) {
+            throw e;
+        } catch (IOException e) {
             throw new UnusableStateException(origin + " is corrupt: " + e.getMessage());
         }
     }

@@ -10,6 +10,7 @@ import io.spotline.storage.object.LocalFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies Raft entries to a {@link MetadataState}, and writes and loads its snapshots. */
 final class MetadataStateMachine extends BaseStateMachine {
     private final MetadataState state = new MetadataState();
+    private final SnapshotSchedule snapshots = new SnapshotSchedule();
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final ConfigurationCopy configurationCopy;
     private final ClusterClock clock;
@@ -129,19 +131,21 @@ final class MetadataStateMachine extends BaseStateMachine {
             state.applyImage(
                     StoredFormat.readMessage(snapshot.getFile().getPath(), StateImage.parser()));
             partialCommand = ByteString.EMPTY;
+            snapshots.recordSnapshot(Files.size(snapshot.getFile().getPath()));
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
     }
 
     @Override
     public long takeSnapshot() throws IOException {
-        if (!partialCommand.isEmpty() || failure != null) {
+        if (!partialCommand.isEmpty() || failure != null || !snapshots.isSnapshotDue()) {
             return RaftLog.INVALID_LOG_INDEX;
         }
         configurationCopy.writePendingEntry();
         TermIndex applied = getLastAppliedTermIndex();
         File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
         StoredFormat.writeMessage(file.toPath(), state.createImage(0));
+        snapshots.recordSnapshot(Files.size(file.toPath()));
         FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
         LocalFiles.syncPath(LocalFiles.getParent(file.toPath()));
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, applied));
@@ -156,6 +160,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
+        snapshots.recordEntry(entry.getStateMachineLogEntry().getLogData().size());
         try {
             return failure == null ? applyEntry(entry) : CompletableFuture.failedFuture(failure);
         } catch (IOException e) {

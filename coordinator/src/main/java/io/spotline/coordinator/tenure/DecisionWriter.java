@@ -133,8 +133,11 @@ public final class DecisionWriter implements RecordFeed.DecisionFlusher {
     private long appendEntry() throws IOException, InterruptedException {
         // Collected first, so that the entry contains these records or later ones.
         Map<Long, JobReport> accountingByJobId = collectAccounting();
+        int groupEpoch = member.getGroup().getGroupEpoch();
         NumberedEntry next =
-                DecisionLog.createNextEntry(lastEntry, member.getGroup().getGroupEpoch(), state);
+                attemptedNumber == 0
+                        ? DecisionLog.createTakeoverEntry(lastEntry, groupEpoch, state)
+                        : DecisionLog.createNextEntry(lastEntry, groupEpoch, state);
         StatePosition position = next.getChanges().getPosition();
         if (position.getTenureId() != tenureId) {
             throw Futures.createTenureEndedException();
