@@ -63,6 +63,14 @@ def count_finished_tasks(report: Json) -> int:
     return sum(stage["finished_task_count"] for stage in report["stages"])
 
 
+def find_cohort_start(report: Json) -> float | None:
+    """Return when the stage that gathers the branches has started, since the submission."""
+    for stage in report["stages"]:
+        if stage["name"].startswith("gather") and stage["finished_task_count"]:
+            return float(stage["start_seconds"])
+    return None
+
+
 def digest_lines(lines: Lines) -> Digests:
     """Return one digest per output."""
     digests = {name.partition("/")[0]: hashlib.sha256() for name in lines}
@@ -152,6 +160,7 @@ class JobRun:
         """Return the final report, or the current one after the timeout."""
         steps = self.list_steps(has_faults)
         progress_seconds = 0.0
+        has_cohort_started = False
         while True:
             report = self.get_report()
             if (
@@ -169,6 +178,9 @@ class JobRun:
                 )
             if steps and task_count > steps[0][0] * night.estimate_task_count(report):
                 steps.pop(0)[1]()
+            elif not has_cohort_started and find_cohort_start(report):
+                has_cohort_started = True
+                self.sample_heap()
             else:
                 time.sleep(REPORT_INTERVAL_SECONDS)
 
@@ -187,8 +199,7 @@ class JobRun:
             self.record_figure(f"{role}_cpu_seconds", cpu_seconds)
         end_seconds = max(stage["end_seconds"] for stage in stages)
         self.record_figure("commit_seconds", report["wall_seconds"] - end_seconds)
-        gathers = [stage for stage in stages if stage["name"].startswith("gather")]
-        if gathers:
+        if cohort_seconds := find_cohort_start(report):
             self.record_figure(
                 "cached_branches", report["branch_counts"]["cached_count"]
             )
@@ -196,7 +207,7 @@ class JobRun:
                 "cohort_start_seconds",
                 report["submitted_epoch_seconds"]
                 - self.start_epoch_seconds
-                + max(stage["start_seconds"] for stage in gathers),
+                + cohort_seconds,
             )
 
     def read_output(
@@ -298,7 +309,6 @@ def run_sequencing(
         check_figure(first, "task_log_lines", sample_count * batch_count)
     second = JobRun(benchmark, cluster, f"unchanged-{sample_count}")
     second.run_night(night, jar, is_first=False)
-    second.sample_heap()
     # One branch runs again as a spot check.
     check_figure(second, "cached_branches", sample_count - 1)
 
@@ -363,7 +373,7 @@ def run_case(benchmark: Benchmark, case: str, sample_count: int) -> None:
             dict(option.split("=", 1) for option in options.jvm_options),
         )
         try:
-            cluster.start_processes(benchmark.fleets[0])
+            cluster.start_processes(benchmark.fleets[0], options.disk_gib)
             CASES[case](benchmark, cluster, sample_count)
         finally:
             cluster.kill_processes()
@@ -383,6 +393,7 @@ def main() -> int:
             default=1,
             help=f"of the {name} count of the case sequencing",
         )
+    add("--disk-gib", type=parse_positive_count, default=12, help="of all workers")
     add("--no-faults", dest="faults", action="store_false", help="kills no coordinator")
     add("--installation", type=Path, help="a built release; default: this checkout")
     add(

@@ -118,7 +118,7 @@ class NightCluster:
             f" -Xlog:gc,gc+liveness=trace:file={gc_log}::filecount=0",
         )
 
-    def start_processes(self, fleet: Fleet) -> None:
+    def start_processes(self, fleet: Fleet, disk_gib: int) -> None:
         self.run_command("credentials", "create", self.credentials)
         self.start_process(
             "store", "store", f"--port={self.store_port}", "--bucket=spotline"
@@ -132,6 +132,7 @@ class NightCluster:
                 *self.group_options,
                 f"--cores={fleet.core_count}",
                 f"--memory={fleet.heap_mb}m",
+                f"--disk-budget={disk_gib * 1024 // fleet.worker_count}m",
                 f"--pool={index}",
             )
         wait_until(
