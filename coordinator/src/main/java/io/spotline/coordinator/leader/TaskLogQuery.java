@@ -11,6 +11,7 @@ import io.spotline.protocol.message.LogChunk;
 import io.spotline.protocol.message.LogLine;
 import io.spotline.protocol.message.TaskLogEntry;
 import io.spotline.protocol.message.TaskLogPage;
+import io.spotline.storage.object.ListPage;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
@@ -24,10 +25,12 @@ import java.util.stream.Gatherers;
 /**
  * Selects lines of a job's tasks.
  *
- * @param pageToken empty for the first page
+ * @param pageToken empty for the first page; otherwise the last object that was read, and the
+ *     store's token for the page of the listing that has the next one
  */
 public record TaskLogQuery(
         long jobId, OptionalInt stageIndex, OptionalInt partitionIndex, String pageToken) {
+    private static final String TOKEN_SEPARATOR = ",";
     private static final int MAX_OBJECT_COUNT = 256;
     private static final int MAX_CONCURRENT_READ_COUNT = 16;
     private static final int MAX_PAGE_BYTES = 1 << 20;
@@ -63,9 +66,12 @@ public record TaskLogQuery(
                 stageIndex.isPresent()
                         ? layout.getTaskLogsUri(jobId, stageIndex.getAsInt())
                         : jobUri;
+        String[] tokenFields = pageToken.split(TOKEN_SEPARATOR, 2);
+        String listToken = tokenFields.length > 1 ? tokenFields[1] : "";
+        ListPage listing = store.listPage(prefix, true, listToken.isEmpty() ? null : listToken);
         List<ObjectInfo> objects =
-                store.listObjects(prefix).stream()
-                        .filter(object -> object.uri().compareTo(jobUri + pageToken) > 0)
+                listing.objects().stream()
+                        .filter(object -> object.uri().compareTo(jobUri + tokenFields[0]) > 0)
                         .toList();
         long remainingBytes = partitionIndex.isPresent() ? MAX_FILTERED_PAGE_BYTES : MAX_PAGE_BYTES;
         int objectCount = 0;
@@ -73,8 +79,13 @@ public record TaskLogQuery(
             remainingBytes -= objects.get(objectCount++).length();
         }
         TaskLogPage.Builder page = TaskLogPage.newBuilder();
-        if (objectCount < objects.size()) {
-            page.setNextPageToken(objects.get(objectCount - 1).uri().substring(jobUri.length()));
+        String nextListToken = objectCount < objects.size() ? listToken : listing.nextToken();
+        if (nextListToken != null) {
+            String lastPath =
+                    objectCount == 0
+                            ? tokenFields[0]
+                            : objects.get(objectCount - 1).uri().substring(jobUri.length());
+            page.setNextPageToken(lastPath + TOKEN_SEPARATOR + nextListToken);
         }
         try {
             objects.subList(0, objectCount).stream()

@@ -15,8 +15,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
@@ -33,12 +35,22 @@ public final class TaskLogWriter {
     private static final Duration WRITE_INTERVAL = Duration.ofSeconds(1);
     private static final int TARGET_OBJECT_BYTES = 2 << 20;
 
-    /** The limits for ordinary lines. Those before a failure may exceed them by a quarter. */
-    public record Limits(long stageBytes, long pendingBytes) {
-        public static final Limits DEFAULT = new Limits(64 << 20, 64 << 20);
+    /** Beyond this count, the usage of the branch that printed least recently is discarded. */
+    private static final int MAX_BRANCH_STAGE_COUNT = 1 << 15;
+
+    /**
+     * The limits for ordinary lines. Those before a failure may exceed them by a quarter.
+     *
+     * @param branchBytes what each branch can print in a stage before it counts toward {@code
+     *     stageBytes}, which all branches share
+     */
+    public record Limits(long stageBytes, long branchBytes, long pendingBytes) {
+        public static final Limits DEFAULT = new Limits(64 << 20, 1 << 20, 64 << 20);
     }
 
     private record StageId(long jobId, int stageIndex) {}
+
+    private record BranchStageId(StageId stage, String branchName) {}
 
     private static final class StageUsage {
         long byteCount;
@@ -61,6 +73,8 @@ public final class TaskLogWriter {
 
     // Guarded by this.
     private final Map<StageId, StageUsage> usagesByStage = new HashMap<>();
+    private final SequencedMap<BranchStageId, Long> byteCountsByBranchStage =
+            new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
     private final Map<StageId, PendingObject> openObjectsByStage = new HashMap<>();
     private final Deque<PendingObject> pendingObjects = new ArrayDeque<>();
     private final Map<ControlConnection<LeaderMessage>, Long> sequencesByConnection =
@@ -92,7 +106,14 @@ public final class TaskLogWriter {
         StageId stage = new StageId(chunk.getJobId(), chunk.getStageIndex());
         StageUsage usage = usagesByStage.computeIfAbsent(stage, _ -> new StageUsage());
         double factor = chunk.getPrecedesFailure() ? 1.25 : 1;
-        boolean isStageFull = (double) usage.byteCount >= factor * (double) limits.stageBytes();
+        BranchStageId branchStage = new BranchStageId(stage, chunk.getBranchName());
+        long branchBytes = byteCountsByBranchStage.getOrDefault(branchStage, 0L);
+        boolean usesBranchLimit =
+                !chunk.getBranchName().isEmpty()
+                        && (double) branchBytes < factor * (double) limits.branchBytes();
+        boolean isStageFull =
+                !usesBranchLimit
+                        && (double) usage.byteCount >= factor * (double) limits.stageBytes();
         if (isStageFull || (double) pendingBytes >= factor * (double) limits.pendingBytes()) {
             if (!usage.hasDroppedLines) {
                 usage.hasDroppedLines = true;
@@ -122,7 +143,14 @@ public final class TaskLogWriter {
         // Concatenated messages parse as one.
         byte[] bytes = LogBatch.newBuilder().addChunks(chunk).build().toByteArray();
         object.chunks.write(bytes, 0, bytes.length);
-        usage.byteCount += bytes.length;
+        if (usesBranchLimit) {
+            byteCountsByBranchStage.put(branchStage, branchBytes + bytes.length);
+            if (byteCountsByBranchStage.size() > MAX_BRANCH_STAGE_COUNT) {
+                byteCountsByBranchStage.pollFirstEntry();
+            }
+        } else {
+            usage.byteCount += bytes.length;
+        }
         pendingBytes += bytes.length;
     }
 

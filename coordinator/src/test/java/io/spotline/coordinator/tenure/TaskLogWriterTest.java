@@ -1,24 +1,33 @@
 package io.spotline.coordinator.tenure;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.coordinator.leader.TaskLogQuery;
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.metadata.StoredFormat;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LogBatch;
 import io.spotline.protocol.message.TaskLogEntry;
 import io.spotline.protocol.message.TaskLogPage;
 import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.directory.DirectoryListing;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +39,8 @@ class TaskLogWriterTest {
     @TempDir private Path directory;
     private final ObjectStore store = ObjectStores.createDefault();
     private final List<String> jobMessages = new ArrayList<>();
+    private int listRequestCount;
+    private int pageCount;
 
     private static final class RecordingConnection implements ControlConnection<LeaderMessage> {
         long storedSequence;
@@ -71,6 +82,27 @@ class TaskLogWriterTest {
         return batch.build();
     }
 
+    /** Its listings have pages of 1,000 objects, like those of S3. */
+    private ObjectStore createCountingStore() {
+        InvocationHandler handler =
+                (proxy, method, arguments) -> {
+                    if (method.getName().equals("listPage")) {
+                        listRequestCount++;
+                        return DirectoryListing.listPage(
+                                (String) arguments[0],
+                                (Boolean) arguments[1],
+                                Objects.toString(arguments[2], ""),
+                                1000);
+                    }
+                    return method.isDefault()
+                            ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                            : method.invoke(store, arguments);
+                };
+        return (ObjectStore)
+                Proxy.newProxyInstance(
+                        getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, handler);
+    }
+
     private List<TaskLogEntry> readEntries(OptionalInt stageIndex, OptionalInt taskIndex)
             throws IOException {
         List<TaskLogEntry> entries = new ArrayList<>();
@@ -78,7 +110,8 @@ class TaskLogWriterTest {
         do {
             TaskLogPage page =
                     new TaskLogQuery(JOB_ID, stageIndex, taskIndex, token)
-                            .readPage(store, getLayout());
+                            .readPage(createCountingStore(), getLayout());
+            pageCount++;
             entries.addAll(page.getEntriesList());
             token = page.getNextPageToken();
         } while (!token.isEmpty());
@@ -111,7 +144,7 @@ class TaskLogWriterTest {
 
     @Test
     void keepsOnlyFailuresBeyondTheLimitOfAStage() throws Exception {
-        TaskLogWriter writer = createWriter(new TaskLogWriter.Limits(10_000, 1 << 20));
+        TaskLogWriter writer = createWriter(new TaskLogWriter.Limits(10_000, 3000, 1 << 20));
         for (int sequence = 1; sequence <= 100; sequence++) {
             writer.addBatch(
                     new RecordingConnection(), createBatch(sequence, 0, 1000, sequence > 50));
@@ -128,8 +161,47 @@ class TaskLogWriterTest {
     }
 
     @Test
+    void keepsTheLinesOfEachBranchAfterOthersHaveFilledTheStage() throws Exception {
+        TaskLogWriter writer = createWriter(new TaskLogWriter.Limits(10_000, 3000, 1 << 20));
+        for (int sequence = 1; sequence <= 2000; sequence++) {
+            LogBatch.Builder batch = createBatch(sequence, 0, 1000, false).toBuilder();
+            batch.getChunksBuilder(0).setBranchName("S" + (sequence - 1) / 20);
+            writer.addBatch(new RecordingConnection(), batch.build());
+        }
+        writer.writeBatches();
+
+        Map<String, Long> lineCountsByBranch =
+                readEntries(OptionalInt.empty(), OptionalInt.empty()).stream()
+                        .collect(groupingBy(TaskLogEntry::getBranchName, counting()));
+        assertThat(lineCountsByBranch.remove("S0")).isEqualTo(13);
+        assertThat(lineCountsByBranch.values()).hasSize(99).containsOnly(3L);
+        assertThat(jobMessages).hasSize(1);
+    }
+
+    @Test
+    void listsOnePageOfObjectsForEachPageOfLines() throws Exception {
+        int objectCount = 2100;
+        TaskLogWriter writer = createWriter(TaskLogWriter.Limits.DEFAULT);
+        writer.addBatch(new RecordingConnection(), createBatch(1, 0, 1, false));
+        writer.writeBatches();
+        Path first =
+                StorageUris.getPath(
+                        store.listObjects(getLayout().getTaskLogsUri()).getFirst().uri());
+        for (int index = 1; index < objectCount; index++) {
+            Files.write(
+                    first.resolveSibling("f%031x".formatted(index)),
+                    StoredFormat.encodePayload(createBatch(index + 1, 0, 1, false).toByteString()));
+        }
+
+        assertThat(readEntries(OptionalInt.empty(), OptionalInt.empty()))
+                .map(entry -> (int) entry.getLineNumber())
+                .isEqualTo(IntStream.rangeClosed(1, objectCount).boxed().toList());
+        assertThat(listRequestCount).isEqualTo(pageCount).isLessThan(12);
+    }
+
+    @Test
     void boundsItsMemoryAndAcknowledgesNothingDuringAnOutage() throws Exception {
-        TaskLogWriter writer = createWriter(new TaskLogWriter.Limits(1 << 20, 5000));
+        TaskLogWriter writer = createWriter(new TaskLogWriter.Limits(1 << 20, 3000, 5000));
         Path obstacle = Files.createFile(directory.resolve("task-logs"));
         RecordingConnection worker = new RecordingConnection();
         for (int sequence = 1; sequence <= 10; sequence++) {

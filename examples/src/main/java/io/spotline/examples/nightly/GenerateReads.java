@@ -8,7 +8,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +25,9 @@ public final class GenerateReads {
                     + " [--seed 1] [--format gzip|plain]";
     private static final Set<String> OPTION_NAMES =
             Set.of("--output", "--scale", "--pairs", "--seed", "--format");
+
+    /** Two files for each group stay well below the 250,000 input files of a job. */
+    private static final int TARGET_GROUP_COUNT = 50_000;
 
     private GenerateReads() {}
 
@@ -89,19 +94,35 @@ public final class GenerateReads {
                 genome.emitTiles(contig, tiles);
             }
             genome.emitAnnotations(genes, sites);
-            run.chunks().parallelStream()
-                    .forEach(chunk -> writeChunk(simulator, chunk, readsDirectory, gzip));
+            groupChunks(run.chunks()).parallelStream()
+                    .forEach(chunks -> writeChunks(simulator, chunks, readsDirectory, gzip));
         } catch (UncheckedIOException exception) {
             throw new IOException("cannot write to " + outputDirectory, exception);
         }
     }
 
-    private static void writeChunk(
-            ReadSimulator simulator, Chunk chunk, Path directory, boolean gzip) {
-        try (LineWriter firstMates = new LineWriter(directory.resolve(formatName(chunk, 1, gzip)));
+    /** Returns the consecutive chunks of one lane that each pair of files has. */
+    static List<List<Chunk>> groupChunks(List<Chunk> chunks) {
+        int chunksPerFile = Math.ceilDiv(chunks.size(), TARGET_GROUP_COUNT);
+        List<List<Chunk>> groups = new ArrayList<>();
+        for (Chunk chunk : chunks) {
+            if ((chunk.number() - 1) % chunksPerFile == 0) {
+                groups.add(new ArrayList<>());
+            }
+            groups.getLast().add(chunk);
+        }
+        return groups;
+    }
+
+    private static void writeChunks(
+            ReadSimulator simulator, List<Chunk> chunks, Path directory, boolean gzip) {
+        Chunk first = chunks.getFirst();
+        try (LineWriter firstMates = new LineWriter(directory.resolve(formatName(first, 1, gzip)));
                 LineWriter secondMates =
-                        new LineWriter(directory.resolve(formatName(chunk, 2, gzip)))) {
-            simulator.emitReads(chunk, chunk.sample().barcode(), firstMates, secondMates);
+                        new LineWriter(directory.resolve(formatName(first, 2, gzip)))) {
+            for (Chunk chunk : chunks) {
+                simulator.emitReads(chunk, chunk.sample().barcode(), firstMates, secondMates);
+            }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
