@@ -165,3 +165,7 @@ Commit 55e10fb9, measured on 49 two-core machines with `measure_side_files.py`, 
 Release 0.5.0 spent about 87 CPU-seconds per GB that one of 400 workers received, where a bulk transfer needs 20 for both ends. Loopback has no tunnel, and 100 workers read without stripes,
 so neither shows the packets and connections behind that. The fixes since then have also added reads, whose cost is unmeasured at this size.
 So this needs one `crash` night on 400 workers, with a profile of a few workers and the packets of a few others. It is the reference for the changes that follow.
+
+## 12. What does the tunnel cost a busy core per packet, per byte and per connection?
+
+The transport's design depends on which of them dominates, and on whether socket options change that. Loopback has no tunnel. Eight one-core machines without the product answer it.
