@@ -17,3 +17,7 @@ An independent tester (a model) of SQL found these, and a tester of the clients 
 - **Wrong guess:** that PostgreSQL is always a usable reference. Version 15 gives null for `NOT x < 0` in the grouping set `x < 0`.
 - **Cost:** `i * 7919` over a series of integers now overflows, as in PostgreSQL; `SqlIT` needed a cast. Outputs have other column types. `x / 1e6` divides exact numbers, which is slower.
 - **Tests:** `PostgresqlTest` runs Debian's PostgreSQL in single-user mode. It compares rows and types for fixed queries, 300 seeded expressions and every unreserved keyword. 1,500 further seeds differed only in the rounding of `DOUBLE`. Also `DialectTest` and `FileTablesTest.replacesAViewForTheViewsThatReadIt`.
+- **A regression of the `INTEGER` series:** the project's own generator of 600 million rows failed on `i * 104729 % 40000003`. The dividend of `%` is now computed as `BIGINT`, since the remainder fits the divisor's type.
+  Every query that PostgreSQL answers keeps its value and type. A `BIGINT` series whose `sum` behaves as that of an `INTEGER` would need a further type in the whole compiler. A product that is itself the result still overflows.
+- **A replaced view that gained a column** changed `*` and `NATURAL JOIN` in the views that read it. Each view now keeps the definitions of its creation, and does not see appended columns.
+  Binding views at their creation would list the files of unused ones. A replacement that PostgreSQL refuses, as with a renamed column, applies as before. Test of both: `DialectTest`.

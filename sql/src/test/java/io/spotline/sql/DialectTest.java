@@ -56,6 +56,10 @@ class DialectTest {
             quoteCharacter = '`',
             textBlock =
                     """
+                    SELECT i * 104729 % 40000003, (i * i - i + 7) % 1009 FROM generate_series(300000, 300000) g(i) => [18697645,664]
+                    CREATE VIEW a AS SELECT 1 x; CREATE VIEW b AS SELECT * FROM a NATURAL JOIN (SELECT 2 x, 4 y) c; CREATE OR REPLACE VIEW a AS SELECT 2 x, 3 y; SELECT * FROM b, a => [2,4,2,3]
+                    CREATE VIEW a AS SELECT 1 x; CREATE OR REPLACE VIEW a AS SELECT 1 x, 2 y; CREATE VIEW b AS WITH w AS (SELECT * FROM a) SELECT * FROM w; CREATE OR REPLACE VIEW a AS SELECT 3 x, 4 y, 5 z; SELECT * FROM b => [3,4]
+                    CREATE VIEW a AS SELECT 1 x; CREATE VIEW b AS SELECT y FROM a; CREATE OR REPLACE VIEW a AS SELECT 2 y; SELECT * FROM b => [2]
                     SELECT 0.3 / 0.1, round(1.005::DOUBLE, 2), 2.5::INT, 2.5::DOUBLE::INT => [3,1.01,3,2]
                     SELECT 1e15::DOUBLE, 1e14::DOUBLE, 1e-5::DOUBLE, 'NaN'::DOUBLE > 1e308, 1.0::DOUBLE::TEXT => [1e+15,100000000000000,1e-05,true,"1"]
                     SELECT sum(x) FROM (VALUES (9223372036854775807), (9223372036854775807)) v(x) => [18446744073709551614]
@@ -286,7 +290,6 @@ class DialectTest {
     }
 
     @Test
-    @ExpectedToFail("A view's star is expanded at each reference, not at the view's creation.")
     void keepsTheColumnsOfAViewWhoseInputGainsAColumn() throws Exception {
         assertThat(
                         checker.queryLines(

@@ -139,8 +139,7 @@ record FromBinder(Context context, Scope outer) {
                                                 "the table \"%s\" does not exist; read files with a function such as read_parquet('path')"
                                                         .formatted(name)));
         return context.namedRelations()
-                .bindReference(name, query)
-                .projectFields(name, query.columnNames());
+                .bindReference(name, query, outer.findInitialQuery(name).orElse(query));
     }
 
     private Relation bindUnnest(SqlCall call, Scope lateral) {

@@ -14,12 +14,21 @@ import org.jspecify.annotations.Nullable;
  * The fields of one FROM clause, or named queries, inside the enclosing scopes.
  *
  * @param queriesByName ignores the case of names
+ * @param initialQueriesByName in a view's scope, {@code queriesByName} at the view's creation
  */
-record Scope(@Nullable Scope outer, List<Field> fields, Map<String, NamedQuery> queriesByName) {
+record Scope(
+        @Nullable Scope outer,
+        List<Field> fields,
+        Map<String, NamedQuery> queriesByName,
+        Map<String, NamedQuery> initialQueriesByName) {
     static final Scope EMPTY = new Scope(null, List.of(), Map.of());
 
     /** A view or an item of WITH. References bind it in its own context and scope. */
     record NamedQuery(List<String> columnNames, SqlNode query, Context context, Scope scope) {}
+
+    Scope(@Nullable Scope outer, List<Field> fields, Map<String, NamedQuery> queriesByName) {
+        this(outer, fields, queriesByName, Map.of());
+    }
 
     Scope withFields(List<Field> innerFields) {
         return new Scope(this, innerFields, Map.of());
@@ -36,6 +45,13 @@ record Scope(@Nullable Scope outer, List<Field> fields, Map<String, NamedQuery> 
             return Optional.of(queriesByName.get(name));
         }
         return outer == null ? Optional.empty() : outer.findQuery(name);
+    }
+
+    /** Returns the definition of {@code name} when the enclosing view, if any, was created. */
+    Optional<NamedQuery> findInitialQuery(String name) {
+        return outer == null || queriesByName.containsKey(name)
+                ? Optional.ofNullable(initialQueriesByName.get(name))
+                : outer.findInitialQuery(name);
     }
 
     /** With an empty {@code tableName}, returns the fields that need no qualifier. */

@@ -27,7 +27,7 @@ public final class ScriptBinder {
     private final Context context;
     private final List<Output> outputs = new ArrayList<>();
     // A view finds the definitions that are current when it is referenced.
-    private final Map<String, Scope.NamedQuery> viewsByName =
+    private final TreeMap<String, Scope.NamedQuery> viewsByName =
             new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Scope scope = new Scope(null, List.of(), viewsByName);
     private boolean hasSelect;
@@ -97,9 +97,10 @@ public final class ScriptBinder {
                 throw new QueryException("the view \"%s\" already exists".formatted(view.name()));
             }
             scope.findQuery(view.name()).ifPresent(context.namedRelations()::invalidateQuery);
+            Scope viewScope = new Scope(null, List.of(), viewsByName, new TreeMap<>(viewsByName));
             viewsByName.put(
                     view.name(),
-                    new Scope.NamedQuery(view.columnNames(), view.query(), context, scope));
+                    new Scope.NamedQuery(view.columnNames(), view.query(), context, viewScope));
         } else if (hasSelect || (statement instanceof Statement.Select && !outputs.isEmpty())) {
             throw new QueryException("a script has either one SELECT, or COPY statements");
         } else if (statement instanceof Statement.Copy copy) {

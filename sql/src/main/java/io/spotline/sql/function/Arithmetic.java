@@ -1,5 +1,6 @@
 package io.spotline.sql.function;
 
+import static io.spotline.sql.plan.SqlType.Scalar.BIGINT;
 import static io.spotline.sql.plan.SqlType.Scalar.DATE;
 import static io.spotline.sql.plan.SqlType.Scalar.DOUBLE;
 import static io.spotline.sql.plan.SqlType.Scalar.INTEGER;
@@ -19,8 +20,10 @@ import io.spotline.sql.runtime.Decimals;
 import io.spotline.sql.runtime.Doubles;
 import io.spotline.sql.runtime.Integers;
 import io.spotline.sql.runtime.Interval;
+import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The binary operators of numbers, dates and intervals. */
 public enum Arithmetic {
@@ -52,6 +55,9 @@ public enum Arithmetic {
             return left.type() == REAL && right.type() == REAL
                     ? Casts.castValue(result, REAL)
                     : result;
+        } else if (this == MODULO && isIntegerTerm(left) && right.type().isInteger()) {
+            // The remainder fits the divisor's type, even if the dividend overflows an INTEGER.
+            return Casts.castValue(createCall(widenTerm(left), right), right.type());
         } else if (left.type().isInteger() && right.type().isInteger()) {
             List<Expression> operands = Casts.unifyTypes(List.of(left, right));
             return Call.create(
@@ -62,6 +68,29 @@ public enum Arithmetic {
                     operands.getLast());
         }
         return createDecimalCall(left, right);
+    }
+
+    /** Returns whether {@code value} is a sum, difference or product of two INTEGER values. */
+    private static boolean isIntegerTerm(Expression value) {
+        return value instanceof Call call
+                && call.operands().stream().allMatch(operand -> operand.type() == INTEGER)
+                && Stream.of(ADD, SUBTRACT, MULTIPLY)
+                        .anyMatch(
+                                operator ->
+                                        call.isMethodOf(Integers.class, operator.getMethodName()));
+    }
+
+    /** Computes an INTEGER {@code value} and the terms in it as BIGINT. */
+    private static Expression widenTerm(Expression value) {
+        return value instanceof Call(Method method, List<Expression> operands, _)
+                        && isIntegerTerm(value)
+                ? Call.create(
+                        Integers.class,
+                        method.getName(),
+                        BIGINT,
+                        widenTerm(operands.getFirst()),
+                        widenTerm(operands.getLast()))
+                : Casts.castValue(value, BIGINT);
     }
 
     private String getMethodName() {
