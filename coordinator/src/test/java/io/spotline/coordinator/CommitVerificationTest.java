@@ -85,7 +85,7 @@ class CommitVerificationTest extends SingleMemberFixture {
         group.store.callListener =
                 _ -> {
                     if (Stream.of(Thread.currentThread().getStackTrace())
-                            .anyMatch(frame -> frame.getMethodName().equals("hasContent"))) {
+                            .anyMatch(frame -> frame.getMethodName().equals("hasDigest"))) {
                         readCount.incrementAndGet();
                     }
                 };

@@ -104,11 +104,11 @@ class RefusedPublicationTest extends SingleMemberFixture {
             waitUntil("the attempt is logged", stagedManifest::isDone);
         }
         group.wipeMember(0);
-        tenureEnd.countDown();
-        group.store.lookupListener = _ -> {};
         // The atomic step of the cluster that ran after the backup.
         Path output =
                 Files.move(LocalFiles.getParent(stagedManifest.get()), directory.resolve("output"));
+        tenureEnd.countDown();
+        group.store.lookupListener = _ -> {};
         Path part = Files.writeString(output.resolve("rows/part-00001.txt"), line + "\n");
 
         Coordinator.recoverGroup(group.getStoreUri());

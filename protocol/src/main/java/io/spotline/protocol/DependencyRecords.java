@@ -1,10 +1,13 @@
 package io.spotline.protocol;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.spotline.protocol.message.DependencyRecord;
 import io.spotline.protocol.message.DependencyRecordId;
 import io.spotline.protocol.message.DependencySummary;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** Names the stored dependency records, and combines references to them; see dependency.proto. */
 public final class DependencyRecords {
@@ -19,6 +22,14 @@ public final class DependencyRecords {
                 .setOwnerJobId(ownerJobId)
                 .setDigest(Hashing.xxh3_64().hashBytesToLong(recordBytes))
                 .build();
+    }
+
+    /** Returns empty unless {@code recordBytes} have the digest of {@code id}. */
+    public static Optional<DependencyRecord> parseRecord(DependencyRecordId id, byte[] recordBytes)
+            throws IOException {
+        return Hashing.xxh3_64().hashBytesToLong(recordBytes) == id.getDigest()
+                ? Optional.of(DependencyRecord.parseFrom(recordBytes))
+                : Optional.empty();
     }
 
     /** {@code checkpointUri} is that of any job of the cluster. */

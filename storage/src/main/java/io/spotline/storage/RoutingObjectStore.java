@@ -54,8 +54,24 @@ abstract class RoutingObjectStore implements ObjectStore {
     }
 
     @Override
-    public boolean putFileIfAbsent(String uri, Path file) throws IOException {
+    public CopyResult putFileIfAbsent(String uri, Path file) throws IOException {
         return selectStore(uri).putFileIfAbsent(uri, file);
+    }
+
+    @Override
+    public byte[] readBytes(String uri, long length) throws IOException {
+        return selectStore(uri).readBytes(uri, length);
+    }
+
+    @Override
+    public CopyResult createObject(String uri, byte[] content) throws IOException {
+        return selectStore(uri).createObject(uri, content);
+    }
+
+    @Override
+    public boolean copiesOnServer(String sourceUri, String uri) throws IOException {
+        ObjectStore store = selectStore(uri);
+        return store.equals(selectStore(sourceUri)) && store.copiesOnServer(sourceUri, uri);
     }
 
     @Override

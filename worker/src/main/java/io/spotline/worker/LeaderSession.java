@@ -2,6 +2,7 @@ package io.spotline.worker;
 
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.CompletedStages;
+import io.spotline.protocol.message.FileOrder;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LogBatch;
 import io.spotline.protocol.message.ProcessRecord;
@@ -57,6 +58,8 @@ final class LeaderSession implements EventSink {
         void handleRegistrationSent();
 
         void handleCommands(LeaderMessage message);
+
+        void startFileOrder(ControlConnection<WorkerMessage> connection, FileOrder order);
 
         void handleLeaderLoss();
 
@@ -226,6 +229,8 @@ final class LeaderSession implements EventSink {
             planners.startOrder(connection, message.getPlanningOrder());
         } else if (message.getCancelledPlanningId() != 0) {
             planners.cancelOrder(connection, message.getCancelledPlanningId());
+        } else if (message.hasFileOrder()) {
+            owner.startFileOrder(connection, message.getFileOrder());
         } else if (connection.equals(registeredConnection)) {
             handleLeaderMessage(address, message);
         }

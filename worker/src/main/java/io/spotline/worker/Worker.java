@@ -2,12 +2,15 @@ package io.spotline.worker;
 
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.CompletedStages;
+import io.spotline.protocol.message.FileOrder;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.ProcessCrash;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.RevocationNotice;
 import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.protocol.message.WorkerMessage;
+import io.spotline.protocol.transport.ControlConnection;
 import io.spotline.protocol.transport.Inventories;
 import io.spotline.protocol.transport.Transport;
 import io.spotline.worker.concurrent.LoopWatchdog;
@@ -36,6 +39,7 @@ import io.spotline.worker.shuffle.PeerClient;
 import io.spotline.worker.shuffle.PeerDownloader;
 import io.spotline.worker.shuffle.PeerSettings;
 import io.spotline.worker.sidefile.SideFileCache;
+import io.spotline.worker.store.FileOrders;
 import io.spotline.worker.store.StoreClient;
 import io.spotline.worker.stripe.ShardSender;
 import java.io.IOException;
@@ -441,6 +445,15 @@ public final class Worker implements AutoCloseable {
             if (message.getReleased()) {
                 requestStop("the leader released it");
             }
+        }
+
+        @Override
+        public void startFileOrder(ControlConnection<WorkerMessage> connection, FileOrder order) {
+            loop.runBlocking(
+                    () -> FileOrders.runOrder(store, order),
+                    reply ->
+                            connection.sendMessage(
+                                    WorkerMessage.newBuilder().setFileReply(reply).build()));
         }
 
         @Override

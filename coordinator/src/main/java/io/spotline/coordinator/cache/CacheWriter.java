@@ -1,56 +1,75 @@
 package io.spotline.coordinator.cache;
 
+import io.spotline.coordinator.publication.PublishingTenure;
 import io.spotline.coordinator.submission.ReusedParts;
 import io.spotline.coordinator.tenure.Tenure;
 import io.spotline.protocol.CacheEntries;
-import io.spotline.protocol.DependencyRecords;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.CacheEntry;
 import io.spotline.protocol.message.CachedStage;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobSubmitted;
-import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.scheduler.SchedulerCommand.DiscardEntry;
 import io.spotline.scheduler.SchedulerCommand.SaveEntry;
 import io.spotline.scheduler.SchedulerEvent;
-import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
-import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.manifest.OutputManifest.Entry;
-import io.spotline.storage.object.ObjectChangedException;
-import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
-import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.output.AttemptFiles;
 import io.spotline.storage.output.PartCopier;
-import io.spotline.storage.output.PartCopier.PartCopy;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves completed branches by copying their checkpoints, output files and dependency records within
  * the store. A failure only leaves the branch out of the cache.
  */
 public final class CacheWriter {
-    private static final int THREAD_COUNT = 8;
+    private static final int THREAD_COUNT = 32;
 
     private record Copy(String sourceUri, String uri, long length) {}
 
-    private final Tenure leader;
+    /** What the saves of one job have in common. */
+    private final class JobSaves {
+        final StoredCache cache;
+        final RecordCopier records;
+        private @Nullable Set<String> earlierEntryIds;
+
+        JobSaves(JobSubmitted job) {
+            cache = catalog.getCache(CacheEntries.formatCachePath(job));
+            records = new RecordCopier(store, job);
+        }
+
+        /** A new leader is told to save every completed branch again. */
+        synchronized boolean wasSavedEarlier(CacheEntry entry) throws IOException {
+            if (earlierEntryIds == null) {
+                earlierEntryIds =
+                        cache.listDescriptors().stream()
+                                .map(StoredCache.Descriptor::entryId)
+                                .collect(Collectors.toSet());
+            }
+            return earlierEntryIds.contains(CacheEntries.formatEntryId(entry));
+        }
+    }
+
+    private final PublishingTenure leader;
     private final CacheCatalog catalog;
     private final ObjectStore store;
     private final BlockingQueue<Tenure.Task> tasks = new LinkedBlockingQueue<>();
+    private final Map<Long, JobSaves> savesByJobId = new ConcurrentHashMap<>();
     private boolean hasThreads;
 
-    public CacheWriter(Tenure leader, CacheCatalog catalog, ObjectStore store) {
+    public CacheWriter(PublishingTenure leader, CacheCatalog catalog, ObjectStore store) {
         this.leader = leader;
         this.catalog = catalog;
         this.store = store;
@@ -105,8 +124,16 @@ public final class CacheWriter {
         hasThreads = true;
     }
 
-    private void saveEntry(SaveEntry command) throws IOException {
+    private void saveEntry(SaveEntry command) throws IOException, InterruptedException {
         JobSubmitted job = command.job();
+        savesByJobId.keySet().removeIf(id -> !leader.getState().isJobUnfinished(id));
+        JobSaves saves =
+                savesByJobId.computeIfAbsent(
+                        job.getDefinition().getJobId(), _ -> new JobSaves(job));
+        if (saves.wasSavedEarlier(command.entry())) {
+            return;
+        }
+        AttemptFiles files = leader.getPublisher().getAttemptFiles(job.getDefinition());
         String checkpointUri = job.getDefinition().getCheckpointUri();
         List<Copy> copies = new ArrayList<>();
         int firstStageIndex = command.firstStageIndex();
@@ -116,7 +143,7 @@ public final class CacheWriter {
             int index = stage.getShapeStageIndex();
             StageCompleted completion = stage.getCompletion();
             if (RetainedResults.isSink(command.stages().get(index))) {
-                outputBytes += copyOutputFiles(command, stage);
+                outputBytes += copyOutputFiles(files, command, stage);
                 continue;
             }
             for (int taskIndex = 0; taskIndex < completion.getObjectIdsCount(); taskIndex++) {
@@ -130,62 +157,39 @@ public final class CacheWriter {
                                 completion.getStoredBytes(taskIndex)));
             }
         }
-        StoredCache cache = catalog.getCache(CacheEntries.formatCachePath(job));
-        long byteCount = outputBytes + copies.stream().mapToLong(Copy::length).sum();
-        // An earlier leader can have saved it.
-        if (cache.hasEntry(command.entry(), byteCount)) {
-            return;
-        }
         ParallelTransfers.transferAll(
-                copies, copy -> store.copyObject(store.headObject(copy.sourceUri()), copy.uri()));
-        // Entries share these, so a damaged one is replaced.
-        ParallelTransfers.transferAll(
-                command.dependencyIds(),
-                id ->
-                        copyRecord(
-                                DependencyRecords.formatUri(checkpointUri, id),
-                                DependencyRecords.formatUri(
-                                        checkpointUri,
-                                        CacheEntries.createDependencyId(job, id.getDigest()))));
-        cache.writeEntry(entry.build(), byteCount);
-    }
-
-    private void copyRecord(String sourceUri, String uri) throws IOException {
-        byte[] content = store.readBytes(sourceUri);
-        if (store.findObject(uri).isEmpty() || !Arrays.equals(store.readBytes(uri), content)) {
-            store.putBytes(uri, content);
-        }
+                copies,
+                copy -> files.getCopier().copyObject(copy.sourceUri, copy.uri, copy.length));
+        saves.records.copyRecords(entry, command.dependencyIds());
+        saves.cache.writeEntry(
+                entry.build(), outputBytes + copies.stream().mapToLong(Copy::length).sum());
     }
 
     /** Copies the output files of the sink at {@code stage}, and returns their size. */
-    private long copyOutputFiles(SaveEntry command, CachedStage.Builder stage) throws IOException {
+    private static long copyOutputFiles(
+            AttemptFiles files, SaveEntry command, CachedStage.Builder stage) throws IOException {
         JobDefinition job = command.job().getDefinition();
         String attemptsUri = OutputLayout.getAttemptsUri(job.getOutputUri(), job.getJobId());
-        String filesUri = CacheEntries.formatFilesUri(command.job(), command.entry());
-        Stage sink = command.stages().get(stage.getShapeStageIndex());
-        OutputCommit commit =
-                ReusedParts.describeCommit(
-                        job.getOutputUri(), job.getJobId(), sink, stage.getCompletion());
-        List<Entry> parts = OutputManifest.createManifest(commit, attemptsUri).files();
-        Map<Entry, PartCopy> copiesByPart =
-                PartCopier.copyParts(
-                        store,
+        List<Entry> parts =
+                ReusedParts.listParts(
+                        job,
+                        command.stages().get(stage.getShapeStageIndex()),
+                        stage.getCompletion());
+        files.getCopier()
+                .copyParts(
                         parts.stream().collect(Collectors.toMap(part -> part, _ -> attemptsUri)),
-                        filesUri,
-                        store.listObjects(filesUri + "/").stream()
-                                .map(ObjectInfo::uri)
-                                .collect(Collectors.toSet()));
-        long byteCount = 0;
+                        CacheEntries.formatFilesUri(command.job(), command.entry()),
+                        _ -> false,
+                        new PartCopier.Listener() {
+                            @Override
+                            public void acceptDamage(IOException cause) throws IOException {
+                                throw cause;
+                            }
+                        });
         stage.getCompletionBuilder().clearVersionDigests();
-        for (Entry part : parts) {
-            PartCopy copy = Objects.requireNonNull(copiesByPart.get(part));
-            if (!copy.isComplete()) {
-                throw new ObjectChangedException(
-                        StorageUris.joinUri(attemptsUri, part.object()), null);
-            }
-
-            byteCount += copy.getByteCount();
-        }
-        return byteCount;
+        return parts.stream()
+                .flatMap(part -> files.getListReader().listKnownFiles(part).stream())
+                .mapToLong(Entry::length)
+                .sum();
     }
 }

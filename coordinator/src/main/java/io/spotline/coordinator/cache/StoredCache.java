@@ -109,7 +109,7 @@ record StoredCache(ObjectStore store, String uri) {
                 entriesById.put(descriptor.entryId(), entry);
             }
         }
-        ParallelTransfers.transferAll(
+        ParallelTransfers.requestAll(
                 unindexed,
                 descriptor ->
                         readMessage(descriptor.object(), CacheEntry.parser())
@@ -162,10 +162,6 @@ record StoredCache(ObjectStore store, String uri) {
     boolean isEmpty() throws IOException {
         ListPage listing = store.listAllPages(uri, false);
         return listing.directoryUris().isEmpty() && listing.objects().isEmpty();
-    }
-
-    boolean hasEntry(CacheEntry entry, long byteCount) throws IOException {
-        return store.findObject(formatDescriptorPrefix(entry) + byteCount).isPresent();
     }
 
     void writeEntry(CacheEntry entry, long byteCount) throws IOException {

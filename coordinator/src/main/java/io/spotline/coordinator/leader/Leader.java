@@ -102,7 +102,9 @@ final class Leader implements PublishingTenure {
         decisions = new DecisionWriter(context, member, appender);
         storeProbe = new StoreProbe(decisions);
         finisher = new JobFinisher(this, context);
-        publisher = new JobPublisher(this, context.store(), context.layout());
+        publisher =
+                new JobPublisher(
+                        this, context.store(), context.layout(), workerEndpoint.getFileWorkers());
         caches = new CacheCatalog(this, context.store(), context.layout());
         outputFinder = new OutputFinder(this, context.store());
         reporter = new JobReporter(this);

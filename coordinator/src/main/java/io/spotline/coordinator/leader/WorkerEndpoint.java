@@ -1,6 +1,7 @@
 package io.spotline.coordinator.leader;
 
 import io.spotline.coordinator.planning.PlanningWorkers;
+import io.spotline.coordinator.publication.FileWorkers;
 import io.spotline.coordinator.tenure.TaskLogWriter;
 import io.spotline.protocol.CoordinatorAddress;
 import io.spotline.protocol.Identifiers;
@@ -46,6 +47,7 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
             new LinkedHashMap<>();
     private final SequencedSet<Long> exitedWorkerIds = new LinkedHashSet<>();
     private final PlanningWorkers planningWorkers = new PlanningWorkers();
+    private final FileWorkers fileWorkers = new FileWorkers();
     private final PeerReleases releases;
     private @Nullable SchedulerLoop currentLoop;
     private volatile BiConsumer<ControlConnection<LeaderMessage>, LogBatch> logHandler =
@@ -59,6 +61,10 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
 
     PlanningWorkers getPlanningWorkers() {
         return planningWorkers;
+    }
+
+    FileWorkers getFileWorkers() {
+        return fileWorkers;
     }
 
     void setTaskLogWriter(TaskLogWriter writer) {
@@ -79,6 +85,7 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
         currentLoop = loop;
         sessions.keySet().forEach(ControlConnection::close);
         sessions.keySet().forEach(planningWorkers::removeWorker);
+        sessions.keySet().forEach(fileWorkers::removeWorker);
         sessions.clear();
         if (loop != null) {
             exitedWorkerIds.forEach(loop::postStandbyLoss);
@@ -109,6 +116,8 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
             logHandler.accept(connection, message.getLogBatch());
         } else if (message.hasPlanningReply()) {
             planningWorkers.handleReply(connection, message.getPlanningReply());
+        } else if (message.hasFileReply()) {
+            fileWorkers.handleReply(connection, message.getFileReply());
         } else if (message.getReport().getEventsCount() > 0) {
             session.loop().postReport(connection, session.workerId(), message.getReport());
         }
@@ -197,6 +206,7 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
             sessions.put(connection, new Session(currentLoop, workerId));
             currentLoop.postRegistration(connection, registration);
             planningWorkers.addWorker(connection, registration);
+            fileWorkers.addWorker(connection);
         }
     }
 
@@ -204,6 +214,7 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
     public void onClosed(ControlConnection<LeaderMessage> connection, @Nullable Throwable cause) {
         releases.removeConnection(connection);
         planningWorkers.removeWorker(connection);
+        fileWorkers.removeWorker(connection);
         Session session = sessions.remove(connection);
         if (session == null) {
             removeStandby(connection, cause);

@@ -145,8 +145,23 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public boolean putFileIfAbsent(String uri, Path file) throws IOException {
+    public CopyResult putFileIfAbsent(String uri, Path file) throws IOException {
         return sendChecked(uri, () -> store.putFileIfAbsent(uri, file));
+    }
+
+    @Override
+    public byte[] readBytes(String uri, long length) throws IOException {
+        return sendChecked(uri, () -> store.readBytes(uri, length));
+    }
+
+    @Override
+    public CopyResult createObject(String uri, byte[] content) throws IOException {
+        return sendChecked(uri, () -> store.createObject(uri, content));
+    }
+
+    @Override
+    public boolean copiesOnServer(String sourceUri, String uri) throws IOException {
+        return store.copiesOnServer(sourceUri, uri);
     }
 
     @Override

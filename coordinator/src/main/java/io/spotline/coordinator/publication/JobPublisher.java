@@ -22,7 +22,6 @@ import io.spotline.storage.manifest.OutputLimitException;
 import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.manifest.TsvValues;
 import io.spotline.storage.object.ObjectChangedException;
-import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageException;
@@ -30,6 +29,7 @@ import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreAccessDeniedException;
 import io.spotline.storage.object.StoreUnavailableException;
 import io.spotline.storage.object.VersionDigests;
+import io.spotline.storage.output.AttemptFiles;
 import io.spotline.storage.output.OutputConflictException;
 import io.spotline.storage.output.OutputMarker;
 import io.spotline.storage.output.OutputPublisher;
@@ -40,7 +40,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -77,16 +76,26 @@ public final class JobPublisher {
     private final StoreLayout layout;
     private final OutputPublisher publisher;
     private final MountWatchdog watchdog;
+    private final HitCopier hitCopier;
     private final Map<Long, String> problemsByJobId = new ConcurrentHashMap<>();
-    private final Map<Long, Set<ObjectInfo>> verifiedObjectsByJobId = new ConcurrentHashMap<>();
+    private final FileWorkers workers;
+    private final Map<Long, AttemptFiles> attemptFilesByJobId = new ConcurrentHashMap<>();
     private final Map<Long, Integer> rejectionCountsByJobId = new ConcurrentHashMap<>();
 
-    public JobPublisher(PublishingTenure leader, ObjectStore store, StoreLayout layout) {
+    public JobPublisher(
+            PublishingTenure leader, ObjectStore store, StoreLayout layout, FileWorkers workers) {
+        this.workers = workers;
         this.layout = layout;
         this.leader = leader;
         this.store = store;
         publisher = new OutputPublisher(store);
         watchdog = new MountWatchdog(leader);
+        hitCopier = new HitCopier(leader);
+    }
+
+    /** Copies the output files of the hits {@code branchIndexes} in the background. */
+    public void startCopies(JobSubmitted job, List<Integer> branchIndexes) {
+        hitCopier.startCopies(job, branchIndexes);
     }
 
     /** Returns why the job's verification or publication is blocked or being retried. */
@@ -186,6 +195,7 @@ public final class JobPublisher {
         JobDefinition job = submission.getDefinition();
         OutputCommit commit = convertCommit(job, proposal);
         CommitDecided.Builder decision = proposal.toBuilder().setIsVerified(true);
+        hitCopier.stopCopies(job.getJobId());
         verifyMarker(submission);
         if (publisher.holdsEarlierOutput(commit)) {
             leader.getOutputFinder().recordOutput(job.getJobId());
@@ -203,7 +213,8 @@ public final class JobPublisher {
             }
             recordVersionDigests(decision, verifier);
             try {
-                decision.setStagingName(publisher.stageOutput(commit));
+                decision.setStagingName(
+                        new OutputPublisher(getAttemptFiles(job)).stageOutput(commit));
             } catch (ObjectNotFoundException | ObjectChangedException e) {
                 throw new IOException(
                         "a part changed after its verification: " + e.getMessage(), e);
@@ -234,7 +245,7 @@ public final class JobPublisher {
         }
     }
 
-    private static void verifyMarker(JobSubmitted submission) throws IOException {
+    static void verifyMarker(JobSubmitted submission) throws IOException {
         JobDefinition job = submission.getDefinition();
         if (!StorageUris.isS3Uri(job.getOutputUri())) {
             new OutputMarker(job.getOutputUri(), job.getJobId()).verifyMarker();
@@ -261,14 +272,21 @@ public final class JobPublisher {
             }
         }
         return new PartVerifier(
-                store,
+                getAttemptFiles(job),
                 convertCommit(job, proposal),
-                ReusedParts.findSourceUris(submission, proposal, layout),
-                getVerifiedObjects(job.getJobId()));
+                ReusedParts.findSourceUris(submission, proposal, layout));
     }
 
-    private Set<ObjectInfo> getVerifiedObjects(long jobId) {
-        return verifiedObjectsByJobId.computeIfAbsent(jobId, _ -> ConcurrentHashMap.newKeySet());
+    /** Returns the same object until the job ends. */
+    public AttemptFiles getAttemptFiles(JobDefinition job) {
+        AttemptFiles files =
+                attemptFilesByJobId.computeIfAbsent(
+                        job.getJobId(),
+                        _ -> new AttemptFiles(store, new WorkerTransfers(workers, store, job)));
+        if (!leader.getState().isJobUnfinished(job.getJobId())) {
+            removeJob(job.getJobId());
+        }
+        return files;
     }
 
     private void rejectCommit(JobDefinition job, List<PartId> damagedParts)
@@ -304,11 +322,7 @@ public final class JobPublisher {
         JobDefinition job = submission.getDefinition();
         PublicationAttempts attempts =
                 new PublicationAttempts(
-                        leader,
-                        publisher,
-                        convertCommit(job, decision),
-                        decision,
-                        getVerifiedObjects(job.getJobId()));
+                        leader, convertCommit(job, decision), decision, getAttemptFiles(job));
         retryStep(
                 job,
                 () -> {
@@ -376,7 +390,7 @@ public final class JobPublisher {
 
     /** Releases the state of a job that has ended. */
     public void removeJob(long jobId) {
-        verifiedObjectsByJobId.remove(jobId);
+        attemptFilesByJobId.remove(jobId);
         rejectionCountsByJobId.remove(jobId);
     }
 
@@ -385,6 +399,7 @@ public final class JobPublisher {
             throws IOException, InterruptedException {
         JobDefinition job = submission.getDefinition();
         OutputCommit commit = convertCommit(job, decision);
+        OutputPublisher jobPublisher = new OutputPublisher(getAttemptFiles(job));
         // Releases before 0.4.0 decided without a verification.
         if (!decision.getIsVerified()
                 && !publisher.holdsOutput(commit)
@@ -403,7 +418,7 @@ public final class JobPublisher {
                 .start(
                         () -> {
                             try {
-                                publisher.publishOutput(
+                                jobPublisher.publishOutput(
                                         commit, decision.getStagingName(), attempts);
                                 publication.complete(true);
                             } catch (IOException | RuntimeException | Error e) {
@@ -418,7 +433,7 @@ public final class JobPublisher {
                     || !StorageUris.isS3Uri(job.getOutputUri())
                     || attempts.isUnpublished()
                     || attempts.wasRefused()
-                    || !publisher.areAllPartsAbsent(commit)) {
+                    || !jobPublisher.areAllPartsAbsent(commit)) {
                 throw e;
             }
             leader.getAppender()

@@ -13,14 +13,13 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.PublicationState;
 import io.spotline.storage.manifest.OutputCommit;
-import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.output.AttemptFiles;
 import io.spotline.storage.output.OutputPublisher;
 import io.spotline.storage.output.PublicationGuard;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -35,7 +34,7 @@ final class PublicationAttempts implements PublicationGuard {
     private final OutputPublisher publisher;
     private final OutputCommit commit;
     private final CommitDecided decision;
-    private final Set<ObjectInfo> verifiedObjects;
+    private final AttemptFiles attemptFiles;
     private volatile PublicationState stateAfterRefusal = PUBLICATION_STATE_STARTED;
     private volatile Duration logTimeout = INITIAL_LOG_TIMEOUT;
     private volatile boolean isRefused;
@@ -46,15 +45,14 @@ final class PublicationAttempts implements PublicationGuard {
 
     PublicationAttempts(
             PublishingTenure leader,
-            OutputPublisher publisher,
             OutputCommit commit,
             CommitDecided decision,
-            Set<ObjectInfo> verifiedObjects) {
+            AttemptFiles attemptFiles) {
         this.leader = leader;
-        this.publisher = publisher;
+        publisher = new OutputPublisher(attemptFiles);
         this.commit = commit;
         this.decision = decision;
-        this.verifiedObjects = verifiedObjects;
+        this.attemptFiles = attemptFiles;
     }
 
     /**
@@ -62,7 +60,7 @@ final class PublicationAttempts implements PublicationGuard {
      * the parts for the decision needs only the check in {@link #beginAttempt}.
      */
     void verifyUnlessJustDecided() throws IOException {
-        boolean isJustDecided = isFirstCall && !verifiedObjects.isEmpty();
+        boolean isJustDecided = isFirstCall && attemptFiles.hasVerifiedObjects();
         isFirstCall = false;
         if (!isJustDecided) {
             verifyParts();
@@ -70,8 +68,7 @@ final class PublicationAttempts implements PublicationGuard {
     }
 
     private void verifyParts() throws IOException {
-        hasVerifiedParts =
-                publisher.verifyPendingParts(commit, decision.getStagingName(), verifiedObjects);
+        hasVerifiedParts = publisher.verifyPendingParts(commit, decision.getStagingName());
     }
 
     @Override

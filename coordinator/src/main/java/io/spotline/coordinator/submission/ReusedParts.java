@@ -7,6 +7,7 @@ import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.BranchLookup;
 import io.spotline.protocol.message.CommitDecided;
 import io.spotline.protocol.message.CommittedOutput;
+import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.Stage;
@@ -15,6 +16,7 @@ import io.spotline.protocol.message.StageResult;
 import io.spotline.protocol.message.StoredFiles;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
+import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.output.PartVerifier.PartId;
 import io.spotline.storage.output.UnpublishedParts;
@@ -82,7 +84,7 @@ public final class ReusedParts {
     /**
      * Returns a commit of only the parts of {@code sink}, which the job {@code jobId} has written.
      */
-    public static OutputCommit describeCommit(
+    private static OutputCommit describeCommit(
             String outputUri, long jobId, Stage sink, StageCompleted completion) {
         List<OutputCommit.Part> parts =
                 IntStream.range(0, completion.getObjectIdsCount())
@@ -99,6 +101,15 @@ public final class ReusedParts {
                 List.of(
                         new OutputCommit.Output(
                                 sink.getOutputName(), sink.getFileSuffix(), parts)));
+    }
+
+    /** Returns the parts of {@code sink}, relative to the attempts of {@code job}. */
+    public static List<OutputManifest.Entry> listParts(
+            JobDefinition job, Stage sink, StageCompleted completion) {
+        return OutputManifest.createManifest(
+                        describeCommit(job.getOutputUri(), job.getJobId(), sink, completion),
+                        OutputLayout.getAttemptsUri(job.getOutputUri(), job.getJobId()))
+                .files();
     }
 
     /** The object id identifies a part, because a branch that runs again gets new ones. */

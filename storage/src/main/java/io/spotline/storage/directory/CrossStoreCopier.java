@@ -15,24 +15,19 @@ public final class CrossStoreCopier {
 
     public static CopyResult copyObject(ObjectStore store, ObjectInfo source, String uri)
             throws IOException {
-        return new CopyResult(createObject(store, source, uri));
-    }
-
-    private static boolean createObject(ObjectStore store, ObjectInfo source, String uri)
-            throws IOException {
         if (store.findObject(uri).isPresent()) {
-            return false;
+            return new CopyResult(false);
         }
         if (!StorageUris.isS3Uri(uri)) {
             try (InputStream input = store.openObject(source, 0)) {
-                return DirectoryObjectStore.createObject(uri, input);
+                return new CopyResult(DirectoryObjectStore.createObject(uri, input));
             }
         }
         if (!StorageUris.isS3Uri(source.uri())) {
             DirectoryObjectStore.checkVersion(source);
-            boolean isCreated = store.putFileIfAbsent(uri, StorageUris.getPath(source.uri()));
+            CopyResult result = store.putFileIfAbsent(uri, StorageUris.getPath(source.uri()));
             DirectoryObjectStore.checkVersion(source);
-            return isCreated;
+            return result;
         }
         Path file = Files.createTempFile("spotline-copy-", null);
         try (InputStream input = store.openObject(source, 0);

@@ -105,9 +105,10 @@ public final class DirectoryObjectStore implements ObjectStore {
     }
 
     @Override
-    public boolean putFileIfAbsent(String uri, Path file) throws IOException {
+    public CopyResult putFileIfAbsent(String uri, Path file) throws IOException {
         try (FileChannel source = FileChannel.open(file)) {
-            return writeObject(uri, false, temporaryFile -> copyToFile(source, temporaryFile));
+            return new CopyResult(
+                    writeObject(uri, false, temporaryFile -> copyToFile(source, temporaryFile)));
         }
     }
 

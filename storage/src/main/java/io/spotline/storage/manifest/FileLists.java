@@ -1,15 +1,9 @@
 package io.spotline.storage.manifest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.storage.manifest.OutputManifest.Entry;
-import io.spotline.storage.object.ObjectChangedException;
-import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -52,9 +46,11 @@ public final class FileLists {
 
     /** Returns the URI of a segment of a file, which exists until the job has ended. */
     public static String getSegmentUri(String attemptsUri, String outputName, byte[] hash) {
-        return StorageUris.joinUri(
-                attemptsUri,
-                String.join("/", outputName, SEGMENTS_DIRECTORY, HexFormat.of().formatHex(hash)));
+        return getSegmentsPrefix(attemptsUri, outputName) + HexFormat.of().formatHex(hash);
+    }
+
+    public static String getSegmentsPrefix(String attemptsUri, String outputName) {
+        return StorageUris.joinUri(attemptsUri, outputName + "/" + SEGMENTS_DIRECTORY) + "/";
     }
 
     /** Returns where the attempt {@code objectId} writes the file {@code <outputName>/<path>}. */
@@ -102,7 +98,7 @@ public final class FileLists {
      * @throws OutputLimitException if the result exceeds {@link OutputManifest#MAX_BYTES}
      */
     public static OutputManifest expandLists(
-            ObjectStore store, OutputManifest manifest, String baseUri) throws IOException {
+            FileListReader reader, OutputManifest manifest, String baseUri) throws IOException {
         List<Entry> lists = manifest.files().stream().filter(FileLists::isFileList).toList();
         AtomicLong manifestBytes = new AtomicLong();
         addEntryBytes(manifestBytes, manifest.files(), baseUri);
@@ -110,10 +106,11 @@ public final class FileLists {
             return manifest;
         }
         Map<String, Entry> filesByPath = new ConcurrentSkipListMap<>(StorageUris.NAME_ORDER);
-        ParallelTransfers.transferAll(
+        ParallelTransfers.requestAll(
                 lists.stream().filter(list -> list.length() > 0).toList(),
                 list -> {
-                    List<Entry> files = readList(store, list, baseUri);
+                    List<Entry> files =
+                            reader.listPartFiles(list, baseUri).stream().skip(1).toList();
                     addEntryBytes(manifestBytes, files, baseUri);
                     files.forEach(file -> filesByPath.put(file.path(), file));
                 });
@@ -138,36 +135,6 @@ public final class FileLists {
         if (manifestBytes.addAndGet(byteCount) > OutputManifest.MAX_BYTES) {
             throw new OutputLimitException(baseUri, LIMIT_MESSAGE);
         }
-    }
-
-    /** Returns {@code part}, followed by the files that it lists. */
-    public static List<Entry> listPartFiles(ObjectStore store, Entry part, String baseUri)
-            throws IOException {
-        List<Entry> files = new ArrayList<>(List.of(part));
-        if (isFileList(part) && part.length() > 0) {
-            files.addAll(readList(store, part, baseUri));
-        }
-        return files;
-    }
-
-    public static List<Entry> readList(ObjectStore store, Entry list, String baseUri)
-            throws IOException {
-        String uri = StorageUris.joinUri(baseUri, list.object());
-        byte[] content = store.readBytes(uri);
-        if (!HexFormat.of()
-                .toHexDigits(Hashing.xxh3_64().hashBytesToLong(content))
-                .equals(list.xxh3())) {
-            throw new ObjectChangedException(uri, null);
-        }
-        return new String(content, UTF_8)
-                .lines()
-                .map(
-                        line ->
-                                parseLine(
-                                        line,
-                                        getDirectory(list.path()),
-                                        getDirectory(list.object())))
-                .toList();
     }
 
     /** Returns {@code path} up to and including its last slash. */

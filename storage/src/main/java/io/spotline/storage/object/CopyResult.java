@@ -4,7 +4,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of {@link ObjectStore#copyObject}.
+ * The outcome of {@link ObjectStore#copyObject}, or of another write that replaces no object.
  *
  * @param isCreated false if an object existed, which stays; it can be this copy after a lost reply
  * @param validatedCopy the new version with its CRC-32C, if the store has computed that from the

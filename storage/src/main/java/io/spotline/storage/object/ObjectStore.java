@@ -102,6 +102,20 @@ public interface ObjectStore extends AutoCloseable {
         }
     }
 
+    /**
+     * Like {@link #readBytes(String)}, with one request on S3. Throws {@link
+     * ObjectChangedException} unless the object has {@code length} bytes.
+     */
+    default byte[] readBytes(String uri, long length) throws IOException {
+        ObjectInfo object = headObject(uri);
+        if (object.length() != length) {
+            throw new ObjectChangedException(uri, null);
+        }
+        try (InputStream input = openObject(object, 0)) {
+            return input.readAllBytes();
+        }
+    }
+
     /** Copies the object to {@code file}, which is overwritten, and incomplete after a failure. */
     default void downloadFile(String uri, Path file) throws IOException {
         try (InputStream input = openObject(headObject(uri), 0);
@@ -142,12 +156,13 @@ public interface ObjectStore extends AutoCloseable {
      */
     Optional<ValidatedUpload> putFile(String uri, Path file) throws IOException;
 
-    /**
-     * Like {@link #putFile}, but replaces no object.
-     *
-     * @return false if an object exists, which stays; it can be this upload after a lost reply
-     */
-    boolean putFileIfAbsent(String uri, Path file) throws IOException;
+    /** Like {@link #putFile}, but replaces no object. */
+    CopyResult putFileIfAbsent(String uri, Path file) throws IOException;
+
+    /** Like {@link #putFileIfAbsent}, for bytes in memory. */
+    default CopyResult createObject(String uri, byte[] content) throws IOException {
+        return new CopyResult(putIfAbsent(uri, content));
+    }
 
     /**
      * Like {@link #putFile}, but replaces only the version {@code object}, which stays on failure.
@@ -163,6 +178,11 @@ public interface ObjectStore extends AutoCloseable {
      * temporary file.
      */
     CopyResult copyObject(ObjectInfo source, String uri) throws IOException;
+
+    /** Returns whether {@link #copyObject} passes no byte through this process. */
+    default boolean copiesOnServer(String sourceUri, String uri) throws IOException {
+        return false;
+    }
 
     /**
      * Copies a small object to {@code uri}, unless {@code sourceUri} is absent. Within one S3

@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 /** Runs file transfers on a few threads. The first failure cancels the others. */
 public final class ParallelTransfers {
     private static final int THREAD_COUNT = 16;
+    private static final int REQUEST_THREAD_COUNT = 64;
 
     public interface Transfer<T> {
         void transferItem(T item) throws IOException;
@@ -20,7 +21,17 @@ public final class ParallelTransfers {
 
     /** Returns or throws only once no transfer is running. */
     public static <T> void transferAll(List<T> items, Transfer<T> transfer) throws IOException {
-        try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+        runAll(items, transfer, THREAD_COUNT);
+    }
+
+    /** Like {@link #transferAll}, for work that mostly waits for replies. */
+    public static <T> void requestAll(List<T> items, Transfer<T> transfer) throws IOException {
+        runAll(items, transfer, REQUEST_THREAD_COUNT);
+    }
+
+    private static <T> void runAll(List<T> items, Transfer<T> transfer, int threadCount)
+            throws IOException {
+        try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
             var completions = new ExecutorCompletionService<T>(executor);
             for (T item : items) {
                 var _ =

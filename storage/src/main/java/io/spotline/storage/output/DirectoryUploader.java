@@ -197,7 +197,7 @@ public final class DirectoryUploader {
         boolean isWritten =
                 existingObject.isPresent()
                         ? store.putFileIfMatch(existingObject.get(), path)
-                        : store.putFileIfAbsent(uri, path);
+                        : store.putFileIfAbsent(uri, path).isCreated();
         if (!isWritten && !isUploaded(store.findObject(uri), file)) {
             throw new OutputConflictException(
                     outputUri.get(),

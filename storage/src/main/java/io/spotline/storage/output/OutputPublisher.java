@@ -5,6 +5,7 @@ import io.spotline.storage.manifest.FileLists;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
+import io.spotline.storage.object.ListPage;
 import io.spotline.storage.object.LocalFiles;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
@@ -19,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -43,9 +43,16 @@ public final class OutputPublisher {
             Pattern.compile("(^|/)" + OutputLayout.S3_ATTEMPTS_DIRECTORY + "/[0-9a-f]{16}/");
 
     private final ObjectStore store;
+    private final AttemptFiles attemptFiles;
 
     public OutputPublisher(ObjectStore store) {
-        this.store = store;
+        this(new AttemptFiles(store));
+    }
+
+    /** Creates a publisher for the job of {@code attemptFiles}. */
+    public OutputPublisher(AttemptFiles attemptFiles) {
+        this.attemptFiles = attemptFiles;
+        store = attemptFiles.store;
     }
 
     /**
@@ -182,7 +189,9 @@ public final class OutputPublisher {
             // This enforces the limit on the manifest's size.
             var _ =
                     FileLists.expandLists(
-                            store, OutputManifest.createManifest(commit, outputUri), outputUri);
+                            attemptFiles.lists,
+                            OutputManifest.createManifest(commit, outputUri),
+                            outputUri);
             return "";
         }
         return DirectoryObjectStore.runOperation(
@@ -191,22 +200,18 @@ public final class OutputPublisher {
 
     /**
      * Throws {@link ObjectChangedException} if a part is damaged while the atomic step is pending.
-     * Reads only the versions that are not in {@code verifiedObjects}.
+     * Reads only the versions that have not been verified.
      *
      * @return whether the step is pending, and every part is intact
      */
-    public boolean verifyPendingParts(
-            OutputCommit commit, String stagingName, Set<ObjectInfo> verifiedObjects)
-            throws IOException {
+    public boolean verifyPendingParts(OutputCommit commit, String stagingName) throws IOException {
         if (!isPublicationPending(commit, stagingName)) {
             return false;
         }
         String attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId());
         try {
             boolean isIntact =
-                    new PartVerifier(store, commit, Map.of(), verifiedObjects)
-                            .findDamagedParts()
-                            .isEmpty();
+                    new PartVerifier(attemptFiles, commit, Map.of()).findDamagedParts().isEmpty();
             // Only on S3 does the move of a published output remove the parts.
             if (!isIntact && !(StorageUris.isS3Uri(attemptsUri) && areAllPartsAbsent(commit))) {
                 throw new ObjectChangedException(attemptsUri, null);
@@ -214,7 +219,7 @@ public final class OutputPublisher {
             if (!stagingName.isEmpty()) {
                 OutputManifest manifest =
                         FileLists.expandLists(
-                                store,
+                                attemptFiles.lists,
                                 OutputManifest.createManifest(commit, attemptsUri),
                                 attemptsUri);
                 StagingDirectory.verifyDirectory(store, attemptsUri, stagingName, manifest);
@@ -239,13 +244,20 @@ public final class OutputPublisher {
                 && !holdsOutput(commit);
     }
 
-    /** Returns whether {@code commit} has parts, and none of them exists among the attempts. */
+    /**
+     * Returns whether {@code commit} has parts, and neither they nor the files that they are known
+     * to list exist among the attempts.
+     */
     public boolean areAllPartsAbsent(OutputCommit commit) throws IOException {
         String attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId());
-        Set<String> partUris =
-                listPartUris(attemptsUri, OutputManifest.createManifest(commit, attemptsUri));
-        return !partUris.isEmpty()
-                && Collections.disjoint(partUris, listObjects(attemptsUri).keySet());
+        List<OutputManifest.Entry> parts =
+                OutputManifest.createManifest(commit, attemptsUri).files();
+        Map<String, ObjectInfo> objectsByUri = attemptFiles.listObjects(attemptsUri, parts);
+        return !parts.isEmpty()
+                && parts.stream()
+                        .flatMap(part -> attemptFiles.lists.listKnownFiles(part).stream())
+                        .map(file -> StorageUris.joinUri(attemptsUri, file.object()))
+                        .noneMatch(objectsByUri::containsKey);
     }
 
     /**
@@ -294,6 +306,11 @@ public final class OutputPublisher {
             return;
         }
         store.abortUploads(attemptsUri);
+        for (OutputCommit.Output output : commit.outputs()) {
+            if (output.fileSuffix().equals(FileLists.SUFFIX)) {
+                deleteSegments(FileLists.getSegmentsPrefix(attemptsUri, output.name()));
+            }
+        }
         Set<String> presentUris = listObjects(attemptsUri).keySet();
         Set<String> uris = new HashSet<>(presentUris);
         uris.removeIf(OutputLayout.createAttemptMatcher(commit).negate());
@@ -315,6 +332,16 @@ public final class OutputPublisher {
             }
         }
         deleteUnlistedObjects(outputUri, uris);
+    }
+
+    /** Holds one page in memory, since a large output has hundreds of thousands of segments. */
+    private void deleteSegments(String prefix) throws IOException {
+        String token = null;
+        do {
+            ListPage page = store.listPage(prefix, true, token);
+            store.deleteObjects(page.objects().stream().map(ObjectInfo::uri).toList());
+            token = page.nextToken();
+        } while (token != null);
     }
 
     /**
@@ -389,7 +416,7 @@ public final class OutputPublisher {
                 if (isPublished(commit)) {
                     return;
                 }
-                manifest = FileLists.expandLists(store, parts, outputUri);
+                manifest = FileLists.expandLists(attemptFiles.lists, parts, outputUri);
                 if (putManifest(commit, manifest, guard) || isPublished(commit)) {
                     break;
                 }
@@ -517,7 +544,9 @@ public final class OutputPublisher {
         Path attemptsDirectory = StorageUris.getPath(attemptsUri);
         OutputManifest manifest =
                 FileLists.expandLists(
-                        store, OutputManifest.createManifest(commit, attemptsUri), attemptsUri);
+                        attemptFiles.lists,
+                        OutputManifest.createManifest(commit, attemptsUri),
+                        attemptsUri);
         checkParts(commit, manifest, attemptsUri);
         // Links, not renames: the attempts stay complete for a concurrent or later leader.
         try (var staging = new StagingDirectory(attemptsDirectory, manifest, outputDirectory)) {
@@ -594,8 +623,10 @@ public final class OutputPublisher {
 
     private void checkParts(OutputCommit commit, OutputManifest manifest, String baseUri)
             throws IOException {
+        String attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId());
         Map<String, ObjectInfo> objectsByUri =
-                listObjects(OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId()));
+                attemptFiles.listObjects(
+                        attemptsUri, OutputManifest.createManifest(commit, attemptsUri).files());
         for (OutputManifest.Entry file : manifest.files()) {
             String uri = StorageUris.joinUri(baseUri, file.object());
             // Listings of some S3-compatible servers lag behind writes.

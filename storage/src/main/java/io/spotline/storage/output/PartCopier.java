@@ -1,112 +1,148 @@
 package io.spotline.storage.output;
 
+import io.spotline.storage.manifest.FileListReader;
 import io.spotline.storage.manifest.FileLists;
 import io.spotline.storage.manifest.OutputManifest.Entry;
+import io.spotline.storage.object.ContentDigests;
 import io.spotline.storage.object.CopyResult;
+import io.spotline.storage.object.FileTransfers;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.ValidatedUpload;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 
-/** Copies parts, with the files that they list, to another attempts directory. */
+/** Copies parts, with the files that they list, to another attempts directory. Thread-safe. */
 public final class PartCopier {
-    /** What is known about the copy of one part. Thread-safe. */
-    public static final class PartCopy {
-        private final Entry part;
-        private final String sourceUri;
-        private final List<ObjectInfo> verifiedVersions = new ArrayList<>();
-        private long byteCount;
-        private boolean isComplete = true;
+    /** A file up to this size is read and written, which takes two requests instead of four. */
+    public static final int MAX_SMALL_FILE_BYTES = 256 << 10;
 
-        private PartCopy(Entry part, String sourceUri) {
-            this.part = part;
-            this.sourceUri = sourceUri;
-        }
+    /** A larger file is copied as several ranges at a time, and counts as this large. */
+    private static final int MAX_PERMIT_BYTES_PER_FILE = 64 << 20;
 
-        /** Returns false if a source was absent, or was found damaged. */
-        public synchronized boolean isComplete() {
-            return isComplete;
-        }
+    /** More copies at a time would exceed their stall timeouts on a throttled store. */
+    private final Semaphore bytePermits = new Semaphore(16 * MAX_PERMIT_BYTES_PER_FILE, true);
 
-        public synchronized long getByteCount() {
-            return byteCount;
-        }
+    /** {@code files} are relative to {@code sourceUri}, and are copied in their order. */
+    private record FileGroup(String sourceUri, List<Entry> files) {}
 
-        /** Returns the new objects whose checksums, as the store has computed them, are right. */
-        public synchronized List<ObjectInfo> listVerifiedVersions() {
-            return List.copyOf(verifiedVersions);
-        }
+    /** Learns of the outcome for each file, on any thread. */
+    public interface Listener {
+        /** {@code version} has the file's digest, and the store has confirmed its checksum. */
+        default void acceptVerifiedCopy(ObjectInfo version) {}
 
-        private synchronized void addFile(Entry file, CopyResult result) {
-            result.findVerifiedVersion(file.getDigest()).ifPresent(verifiedVersions::add);
-            byteCount += file.length();
-        }
-
-        private synchronized void markIncomplete() {
-            isComplete = false;
-        }
+        /** Is called if a source is absent or was found damaged. Returns to continue. */
+        default void acceptDamage(IOException cause) throws IOException {}
     }
 
-    private record FileCopy(PartCopy owner, Entry file) {}
+    private final ObjectStore store;
+    private final FileTransfers transfers;
+    private final FileListReader lists;
 
-    private PartCopier() {}
+    PartCopier(ObjectStore store, FileTransfers transfers, FileListReader lists) {
+        this.store = store;
+        this.transfers = transfers;
+        this.lists = lists;
+    }
 
     /**
-     * Returns the copy of each part.
+     * Replaces no object.
      *
      * @param sourceUrisByPart the directory to which the objects of each part are relative
-     * @param existingUris the objects that an earlier call has created
+     * @param isSkipped tests the URI of each copy just before it starts
      */
-    public static Map<Entry, PartCopy> copyParts(
-            ObjectStore store,
+    public void copyParts(
             Map<Entry, String> sourceUrisByPart,
             String destinationUri,
-            Set<String> existingUris)
+            Predicate<String> isSkipped,
+            Listener listener)
             throws IOException {
-        Map<Entry, PartCopy> copiesByPart = new ConcurrentHashMap<>();
-        Queue<FileCopy> files = new ConcurrentLinkedQueue<>();
-        ParallelTransfers.transferAll(
+        Queue<FileGroup> groups = new ConcurrentLinkedQueue<>();
+        ParallelTransfers.requestAll(
                 List.copyOf(sourceUrisByPart.entrySet()),
                 source -> {
-                    PartCopy copy = new PartCopy(source.getKey(), source.getValue());
-                    copiesByPart.put(copy.part, copy);
                     try {
-                        FileLists.listPartFiles(store, copy.part, copy.sourceUri)
-                                .forEach(file -> files.add(new FileCopy(copy, file)));
-                    } catch (ObjectNotFoundException | ObjectChangedException _) {
-                        copy.markIncomplete();
+                        OutputTransfers.groupWithIndexes(
+                                        lists.listPartFiles(source.getKey(), source.getValue()))
+                                .forEach(
+                                        files ->
+                                                groups.add(
+                                                        new FileGroup(source.getValue(), files)));
+                    } catch (ObjectNotFoundException | ObjectChangedException e) {
+                        listener.acceptDamage(e);
                     }
                 });
-        ParallelTransfers.transferAll(
-                List.copyOf(files), file -> copyFile(store, file, destinationUri, existingUris));
-        return copiesByPart;
+        ParallelTransfers.requestAll(
+                List.copyOf(groups),
+                group -> {
+                    try {
+                        for (Entry file : group.files) {
+                            String uri = StorageUris.joinUri(destinationUri, file.object());
+                            if (!isSkipped.test(uri)) {
+                                copyFile(file, group.sourceUri, uri)
+                                        .ifPresent(listener::acceptVerifiedCopy);
+                            }
+                        }
+                    } catch (ObjectNotFoundException | ObjectChangedException e) {
+                        listener.acceptDamage(e);
+                    }
+                });
     }
 
-    private static void copyFile(
-            ObjectStore store, FileCopy copy, String destinationUri, Set<String> existingUris)
+    /** Returns the new version, if it is verified. */
+    private Optional<ObjectInfo> copyFile(Entry file, String baseUri, String uri)
             throws IOException {
-        String path = copy.file().object();
-        String uri = StorageUris.joinUri(destinationUri, path);
+        String sourceUri = StorageUris.joinUri(baseUri, file.object());
+        byte[] content;
+        if (FileLists.isFileList(file)) {
+            content = lists.readContent(file, baseUri);
+        } else if (file.length() > MAX_SMALL_FILE_BYTES) {
+            return copyLargeObject(sourceUri, uri).findVerifiedVersion(file.getDigest());
+        } else {
+            content = store.readBytes(sourceUri, file.length());
+            if (!ContentDigests.computeDigest(
+                            new ByteArrayInputStream(content), file.getDigest(), (_, _) -> {})
+                    .equals(file.getDigest())) {
+                throw new ObjectChangedException(sourceUri, null);
+            }
+        }
+        return Optional.ofNullable(store.createObject(uri, content).validatedCopy())
+                .map(ValidatedUpload::version);
+    }
+
+    /** Copies an object of {@code length} bytes whose readers verify it. Replaces no object. */
+    public void copyObject(String sourceUri, String uri, long length) throws IOException {
+        var _ =
+                length > MAX_SMALL_FILE_BYTES
+                        ? copyLargeObject(sourceUri, uri)
+                        : store.createObject(uri, store.readBytes(sourceUri, length));
+    }
+
+    private CopyResult copyLargeObject(String sourceUri, String uri) throws IOException {
+        ObjectInfo source = store.headObject(sourceUri);
+        int permitCount = (int) Math.min(source.length(), MAX_PERMIT_BYTES_PER_FILE);
         try {
-            ObjectInfo source = store.headObject(StorageUris.joinUri(copy.owner().sourceUri, path));
-            copy.owner()
-                    .addFile(
-                            copy.file(),
-                            existingUris.contains(uri)
-                                    ? new CopyResult(false)
-                                    : store.copyObject(source, uri));
-        } catch (ObjectNotFoundException | ObjectChangedException _) {
-            copy.owner().markIncomplete();
+            bytePermits.acquire(permitCount);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while copying " + sourceUri);
+        }
+        try {
+            return transfers.copyObject(source, uri);
+        } finally {
+            bytePermits.release(permitCount);
         }
     }
 }

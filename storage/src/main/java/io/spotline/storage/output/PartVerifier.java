@@ -1,6 +1,5 @@
 package io.spotline.storage.output;
 
-import io.spotline.storage.manifest.FileLists;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
@@ -8,7 +7,6 @@ import io.spotline.storage.manifest.OutputManifest.Entry;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
-import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.VersionDigests;
@@ -32,9 +30,8 @@ public final class PartVerifier {
     /** One partition of the sink {@code outputName}. */
     public record PartId(String outputName, int partitionIndex) {}
 
-    private final ObjectStore store;
+    private final AttemptFiles attemptFiles;
     private final Map<PartId, String> sourceUrisByPart;
-    private final Set<ObjectInfo> verifiedObjects;
     private final String attemptsUri;
     private final Map<PartId, Entry> entriesByPart = new LinkedHashMap<>();
     private final Map<PartId, Long> versionDigestsByPart = new HashMap<>();
@@ -45,16 +42,10 @@ public final class PartVerifier {
      * Creates a verifier for one check.
      *
      * @param sourceUrisByPart the attempts URI of the job that wrote each reused part
-     * @param verifiedObjects a concurrent set that the job's checks share, so that a retry reads no
-     *     version again
      */
     public PartVerifier(
-            ObjectStore store,
-            OutputCommit commit,
-            Map<PartId, String> sourceUrisByPart,
-            Set<ObjectInfo> verifiedObjects) {
-        this.verifiedObjects = verifiedObjects;
-        this.store = store;
+            AttemptFiles attemptFiles, OutputCommit commit, Map<PartId, String> sourceUrisByPart) {
+        this.attemptFiles = attemptFiles;
         this.sourceUrisByPart = sourceUrisByPart;
         attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId());
         Iterator<Entry> entries =
@@ -75,16 +66,16 @@ public final class PartVerifier {
 
     /** Returns the parts that are absent or damaged, or list such a file, in the commit's order. */
     public List<PartId> findDamagedParts() throws IOException {
-        listAttempts();
+        objectsByUri.putAll(attemptFiles.listObjects(attemptsUri, entriesByPart.values()));
         copyReusedParts();
         Set<PartId> damagedParts = ConcurrentHashMap.newKeySet();
-        ParallelTransfers.transferAll(
+        ParallelTransfers.requestAll(
                 List.copyOf(entriesByPart.entrySet()),
                 part -> {
                     try {
                         filesByPart.put(
                                 part.getKey(),
-                                FileLists.listPartFiles(store, part.getValue(), attemptsUri));
+                                attemptFiles.lists.listPartFiles(part.getValue(), attemptsUri));
                     } catch (ObjectNotFoundException | ObjectChangedException _) {
                         damagedParts.add(part.getKey());
                     }
@@ -97,15 +88,15 @@ public final class PartVerifier {
                     } else {
                         files.forEach(
                                 file ->
-                                        verifiedObjects.add(
+                                        attemptFiles.markVerified(
                                                 Objects.requireNonNull(
                                                         objectsByUri.get(getUri(file)))));
                     }
                 });
-        ParallelTransfers.transferAll(
+        ParallelTransfers.requestAll(
                 unverifiedFiles,
                 file -> {
-                    if (!isFileIntact(file.getValue())) {
+                    if (!attemptFiles.isIntact(file.getValue(), attemptsUri, objectsByUri)) {
                         damagedParts.add(file.getKey());
                     }
                 });
@@ -125,43 +116,16 @@ public final class PartVerifier {
         return digest;
     }
 
-    private void listAttempts() throws IOException {
-        store.listObjects(attemptsUri + "/")
-                .forEach(object -> objectsByUri.put(object.uri(), object));
-    }
-
     private void copyReusedParts() throws IOException {
         Map<Entry, String> sourceUrisByEntry = new HashMap<>();
         sourceUrisByPart.forEach(
                 (part, sourceUri) ->
                         sourceUrisByEntry.put(
                                 Objects.requireNonNull(entriesByPart.get(part)), sourceUri));
-        if (sourceUrisByEntry.isEmpty()) {
-            return;
-        }
-        PartCopier.copyParts(store, sourceUrisByEntry, attemptsUri, objectsByUri.keySet())
-                .values()
-                .forEach(copy -> verifiedObjects.addAll(copy.listVerifiedVersions()));
-        listAttempts();
+        attemptFiles.copyParts(sourceUrisByEntry, attemptsUri, objectsByUri, () -> false);
     }
 
     private String getUri(Entry file) {
         return StorageUris.joinUri(attemptsUri, file.object());
-    }
-
-    private boolean isFileIntact(Entry file) throws IOException {
-        try {
-            // Listings of some S3-compatible servers lag behind writes.
-            ObjectInfo listed = objectsByUri.get(getUri(file));
-            ObjectInfo object = listed != null ? listed : store.headObject(getUri(file));
-            objectsByUri.put(object.uri(), object);
-            if (!verifiedObjects.contains(object)
-                    && new OutputReader(store).hasContent(object, file)) {
-                verifiedObjects.add(object);
-            }
-            return verifiedObjects.contains(object);
-        } catch (ObjectNotFoundException | ObjectChangedException _) {
-            return false;
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.spotline.storage.output;
 
+import io.spotline.storage.manifest.FileListReader;
 import io.spotline.storage.manifest.FileLists;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
@@ -36,7 +37,8 @@ public final class UnpublishedParts {
         OutputManifest parts = OutputManifest.createManifest(source, attemptsUri);
         Set<OutputManifest.Entry> files = new LinkedHashSet<>(parts.files());
         try {
-            files.addAll(FileLists.expandLists(store, parts, attemptsUri).files());
+            files.addAll(
+                    FileLists.expandLists(new FileListReader(store), parts, attemptsUri).files());
         } catch (ObjectNotFoundException | ObjectChangedException _) {
             return false;
         }

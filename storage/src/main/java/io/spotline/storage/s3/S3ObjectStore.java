@@ -1,5 +1,6 @@
 package io.spotline.storage.s3;
 
+import io.spotline.storage.object.ContentDigests;
 import io.spotline.storage.object.CopyResult;
 import io.spotline.storage.object.ListPage;
 import io.spotline.storage.object.ObjectChangedException;
@@ -13,6 +14,8 @@ import io.spotline.storage.object.StoreAccessDeniedException;
 import io.spotline.storage.object.StoreUnavailableException;
 import io.spotline.storage.object.ValidatedUpload;
 import io.spotline.storage.object.WriteGuard;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -29,6 +32,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import software.amazon.awssdk.services.s3.model.CopyObjectResult;
 import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -39,6 +43,11 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** Serves S3 URIs. */
 public final class S3ObjectStore implements ObjectStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(S3ObjectStore.class);
+
+    @FunctionalInterface
+    private interface Upload {
+        Optional<ValidatedUpload> sendUpload() throws IOException;
+    }
 
     private final S3Client client;
     private final S3Requests requests;
@@ -161,6 +170,35 @@ public final class S3ObjectStore implements ObjectStore {
         return new S3ObjectStream(client, requests, object, startOffset, endOffset);
     }
 
+    @Override
+    public byte[] readBytes(String uri, long length) throws IOException {
+        GetObjectRequest request =
+                GetObjectRequest.builder()
+                        .bucket(StorageUris.getBucket(uri))
+                        .key(StorageUris.getKey(uri))
+                        .build();
+        return requests.sendWithRetries(
+                uri,
+                progress -> {
+                    try (var response = client.getObject(request)) {
+                        if (response.response().contentLength() != length) {
+                            response.abort();
+                            throw new ObjectChangedException(uri, null);
+                        }
+                        var content = new ByteArrayOutputStream(Math.toIntExact(length));
+                        ContentDigests.readBuffers(
+                                response,
+                                (buffer, byteCount) -> content.write(buffer, 0, byteCount),
+                                (_, _) -> progress.recordActivity());
+                        if (content.size() != length) {
+                            throw new EOFException(
+                                    "the response ended at offset=" + content.size());
+                        }
+                        return content.toByteArray();
+                    }
+                });
+    }
+
     /** The store decides which ETags denote the same version. All empty versions are equal. */
     private void verifyVersion(ObjectInfo object) throws IOException {
         if (object.length() > 0) {
@@ -212,17 +250,31 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public boolean putFileIfAbsent(String uri, Path file) throws IOException {
+    public CopyResult putFileIfAbsent(String uri, Path file) throws IOException {
+        return createIfAbsent(uri, () -> uploader.createFromFile(uri, file));
+    }
+
+    @Override
+    public CopyResult createObject(String uri, byte[] content) throws IOException {
+        return createIfAbsent(
+                uri, () -> uploader.putBytes(uri, content, S3Uploader.Precondition.ABSENT));
+    }
+
+    private CopyResult createIfAbsent(String uri, Upload upload) throws IOException {
         try {
-            uploader.putFile(uri, file, S3Uploader.Precondition.ABSENT);
-            return true;
+            return new CopyResult(true, upload.sendUpload().orElse(null));
         } catch (StorageException e) {
             // A server can refuse with status 409 or 412, or close the connection during the body.
             if (findObject(uri).isPresent()) {
-                return false;
+                return new CopyResult(false);
             }
             throw e;
         }
+    }
+
+    @Override
+    public boolean copiesOnServer(String sourceUri, String uri) {
+        return true;
     }
 
     @Override

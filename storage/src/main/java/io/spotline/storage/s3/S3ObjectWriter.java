@@ -225,11 +225,7 @@ final class S3ObjectWriter implements ObjectWriter {
     @Override
     public Optional<ValidatedUpload> completeObject() throws IOException {
         if (openUploadId == null) {
-            byte[] content = takePendingBytes();
-            String digest = HexFormat.of().toHexDigits(Crc32c.computeCrc(content));
-            return uploader.putBody(
-                            uri, S3Uploader.Body.wrapBytes(content), S3Uploader.Precondition.NONE)
-                    .map(version -> new ValidatedUpload(version, digest));
+            return uploader.putBytes(uri, takePendingBytes(), S3Uploader.Precondition.NONE);
         }
         String uploadId = openUploadId;
         if (pendingBytes > 0) {

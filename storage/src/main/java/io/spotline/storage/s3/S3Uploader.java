@@ -3,6 +3,7 @@ package io.spotline.storage.s3;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.storage.object.ContentDigests;
+import io.spotline.storage.object.Crc32c;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.RangeInputStream;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +120,7 @@ public final class S3Uploader {
     }
 
     /** Returns the new version, unless the reply does not confirm the body's checksum. */
-    Optional<ObjectInfo> putBody(String uri, Body body, Precondition precondition)
+    private Optional<ObjectInfo> putBody(String uri, Body body, Precondition precondition)
             throws IOException {
         PutObjectResponse response =
                 requests.sendWithRetries(
@@ -128,7 +130,30 @@ public final class S3Uploader {
                 .map(etag -> new ObjectInfo(uri, body.length(), S3ObjectStore.quoteEtag(etag)));
     }
 
+    /** The result has the XXH3-64 of {@code file}. */
     Optional<ValidatedUpload> putFile(String uri, Path file, Precondition precondition)
+            throws IOException {
+        return putFile(uri, file, precondition, FileSource::getDigest);
+    }
+
+    /** Replaces no object. The result has the CRC-32C of {@code file}, like that of a copy. */
+    Optional<ValidatedUpload> createFromFile(String uri, Path file) throws IOException {
+        return putFile(uri, file, Precondition.ABSENT, FileSource::getCrc);
+    }
+
+    /** The result has the CRC-32C of {@code content}. */
+    Optional<ValidatedUpload> putBytes(String uri, byte[] content, Precondition precondition)
+            throws IOException {
+        String digest = HexFormat.of().toHexDigits(Crc32c.computeCrc(content));
+        return putBody(uri, Body.wrapBytes(content), precondition)
+                .map(version -> new ValidatedUpload(version, digest));
+    }
+
+    private Optional<ValidatedUpload> putFile(
+            String uri,
+            Path file,
+            Precondition precondition,
+            Function<FileSource, String> getDigest)
             throws IOException {
         try (FileSource source = new FileSource(file)) {
             long length = source.getLength();
@@ -141,7 +166,7 @@ public final class S3Uploader {
                     length <= partBytes
                             ? putBody(uri, source.createBody(0, length), precondition)
                             : putMultipart(uri, source, partBytes, precondition);
-            return version.map(object -> new ValidatedUpload(object, source.getDigest()));
+            return version.map(object -> new ValidatedUpload(object, getDigest.apply(source)));
         }
     }
 
@@ -309,6 +334,7 @@ public final class S3Uploader {
         private final Path file;
         private final RandomAccessFile input;
         private final HashStream64 digest = Hashing.xxh3_64().hashStream();
+        private int fileCrc;
 
         FileSource(Path file) throws IOException {
             this.file = file;
@@ -324,12 +350,18 @@ public final class S3Uploader {
             return HexFormat.of().toHexDigits(digest.getAsLong());
         }
 
+        String getCrc() {
+            return HexFormat.of().toHexDigits(fileCrc);
+        }
+
+        /** Call once for each range of the file, in their order. */
         Body createBody(long startOffset, long length) throws IOException {
             CRC32C crc = new CRC32C();
             ContentDigests.readBuffers(
                     openRange(startOffset, length),
                     (buffer, byteCount) -> crc.update(buffer, 0, byteCount),
                     (buffer, byteCount) -> digest.putBytes(buffer, 0, byteCount));
+            fileCrc = Crc32c.combineCrcs(fileCrc, (int) crc.getValue(), length);
             return new Body(
                     () -> openRange(startOffset, length), length, encodeCrc((int) crc.getValue()));
         }

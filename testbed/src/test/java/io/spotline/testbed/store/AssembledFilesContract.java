@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.storage.input.Globs;
+import io.spotline.storage.manifest.FileListReader;
 import io.spotline.storage.manifest.FileLists;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
@@ -231,7 +232,10 @@ interface AssembledFilesContract {
         OutputManifest parts =
                 OutputManifest.createManifest(
                         new OutputCommit(commit.outputUri(), 1, List.of(output)), attemptsUri);
-        assertThat(FileLists.expandLists(getStore(), parts, attemptsUri).files()).hasSize(120_000);
+        assertThat(
+                        FileLists.expandLists(new FileListReader(getStore()), parts, attemptsUri)
+                                .files())
+                .hasSize(120_000);
     }
 
     /** Writes a segment and two attempts of the output {@code listed}, and commits one of them. */

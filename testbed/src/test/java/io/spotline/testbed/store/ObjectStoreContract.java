@@ -21,6 +21,7 @@ import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreUnavailableException;
 import io.spotline.storage.object.WriteGuard;
+import io.spotline.storage.output.AttemptFiles;
 import io.spotline.storage.output.DirectoryUploader;
 import io.spotline.storage.output.OutputConflictException;
 import io.spotline.storage.output.OutputPublisher;
@@ -38,7 +39,6 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -649,11 +649,10 @@ abstract class ObjectStoreContract implements ExportContract {
 
         List<PartId> damagedParts =
                 new PartVerifier(
-                                store,
+                                new AttemptFiles(store),
                                 new OutputCommit(base + "new", 2, source.outputs()),
                                 parts.stream()
-                                        .collect(Collectors.toMap(part -> part, _ -> sourceUri)),
-                                ConcurrentHashMap.newKeySet())
+                                        .collect(Collectors.toMap(part -> part, _ -> sourceUri)))
                         .findDamagedParts();
 
         assertThat(damagedParts).isEqualTo(parts.subList(1, 3));

@@ -13,9 +13,12 @@ import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.object.Crc32c;
+import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectWriter;
+import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.VersionDigests;
+import io.spotline.storage.output.AttemptFiles;
 import io.spotline.storage.output.OutputExporter;
 import io.spotline.storage.output.OutputPublisher;
 import io.spotline.storage.output.OutputReader;
@@ -29,7 +32,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,10 +87,9 @@ class VerifiedVersionsTest extends StoreServerFixture {
 
     private PartVerifier createReuseVerifier(List<OutputCommit.Output> outputs) {
         return new PartVerifier(
-                store,
+                new AttemptFiles(store),
                 new OutputCommit("s3://data/second", 2, outputs),
-                Map.of(PART, ATTEMPTS_URI),
-                ConcurrentHashMap.newKeySet());
+                Map.of(PART, ATTEMPTS_URI));
     }
 
     private void damageObject(String uri) throws IOException {
@@ -120,6 +122,122 @@ class VerifiedVersionsTest extends StoreServerFixture {
         faults.clearRules();
         assertThat(Crc32c.computeCrc(store.readBytes("s3://data/export/files/a.bin")))
                 .isEqualTo(FILE_CRC);
+    }
+
+    private List<String> listRequestedKeys(String operation) throws IOException {
+        return readRequestLog(operation).stream()
+                .map(request -> request.get("key").getAsString())
+                .toList();
+    }
+
+    @Test
+    void commitReadsAListOnceAndListsNoSegment() throws Exception {
+        var commit = new OutputCommit("s3://data/second", 2, writeOutputs());
+        var files = new AttemptFiles(store);
+        denyReads();
+
+        assertThat(new PartVerifier(files, commit, Map.of(PART, ATTEMPTS_URI)).findDamagedParts())
+                .isEmpty();
+        var publisher = new OutputPublisher(files);
+        publisher.stageOutput(commit);
+        assertThat(publisher.verifyPendingParts(commit, "")).isTrue();
+        publisher.publishOutput(commit);
+
+        assertThat(listRequestedKeys("GET_OBJECT"))
+                .filteredOn(key -> key.endsWith(FileLists.SUFFIX))
+                .hasSize(1);
+        assertThat(listRequestedKeys("LIST_OBJECTS"))
+                .filteredOn(prefix -> prefix.contains("_parts"))
+                .containsOnly("second/_parts/0000000000000002/files/0");
+    }
+
+    @Test
+    void findsAFileThatIsReplacedAfterItsEarlyCopy() throws Exception {
+        var commit = new OutputCommit("s3://data/second", 2, writeOutputs());
+        String attemptsUri = OutputLayout.getAttemptsUri(commit.outputUri(), 2);
+        var files = new AttemptFiles(store);
+        denyReads();
+        files.copyPartsEarly(
+                Map.of(
+                        OutputManifest.createManifest(commit, attemptsUri).files().getFirst(),
+                        ATTEMPTS_URI),
+                attemptsUri,
+                () -> false);
+        store.deletePrefix(ATTEMPTS_URI);
+        Map<PartId, String> sourceUris = Map.of(PART, ATTEMPTS_URI);
+        assertThat(new PartVerifier(files, commit, sourceUris).findDamagedParts()).isEmpty();
+
+        faults.clearRules();
+        damageObject(FileLists.getFileUri(attemptsUri, "files", 7, "a.bin"));
+
+        assertThat(new PartVerifier(files, commit, sourceUris).findDamagedParts())
+                .containsExactly(PART);
+    }
+
+    @Test
+    void publishesNoFileWhoseListIsDeletedAfterItWasRead() throws IOException {
+        var commit = new OutputCommit(OUTPUT_URI, 1, writeOutputs());
+        var publisher = new OutputPublisher(store);
+        publisher.stageOutput(commit);
+        store.deleteObject(
+                OutputLayout.getAttemptUri(OUTPUT_URI, 1, "files", FileLists.SUFFIX, 0, 7));
+
+        assertThatThrownBy(() -> publisher.verifyPendingParts(commit, ""))
+                .isInstanceOf(ObjectChangedException.class);
+    }
+
+    /** Returns an output with {@code a.bin} and its small index, in the attempts of job 1. */
+    private List<OutputCommit.Output> writeIndexedFile(String outputUri) throws IOException {
+        String attemptsUri = OutputLayout.getAttemptsUri(outputUri, 1);
+        StringBuilder lines = new StringBuilder();
+        for (var file : new TreeMap<>(Map.of("a.bin", SEGMENT, "a.bin.idx", TRAILER)).entrySet()) {
+            byte[] content = file.getValue();
+            store.putBytes(FileLists.getFileUri(attemptsUri, "files", 7, file.getKey()), content);
+            lines.append(
+                            FileLists.formatLine(
+                                    file.getKey(), content.length, Crc32c.computeCrc(content)))
+                    .append('\n');
+        }
+        byte[] list = lines.toString().getBytes(UTF_8);
+        store.putBytes(
+                OutputLayout.getAttemptUri(outputUri, 1, "files", FileLists.SUFFIX, 0, 7), list);
+        var part = new OutputCommit.Part(7, list.length, Hashing.xxh3_64().hashBytesToLong(list));
+        return List.of(new OutputCommit.Output("files", FileLists.SUFFIX, List.of(part)));
+    }
+
+    @Test
+    void copiesAnIndexAfterItsFile() throws Exception {
+        PartVerifier verifier = createReuseVerifier(writeIndexedFile(OUTPUT_URI));
+        faults.addRule(createRule("PUT", "second/.*a\\.bin$", Action.HOLD_AFTER));
+        Future<List<PartId>> damagedParts = startTask(verifier::findDamagedParts);
+        faults.awaitHeldRequest(StoreFixtures.TIMEOUT);
+
+        assertThat(store.listObjects("s3://data/second/"))
+                .noneMatch(object -> object.uri().endsWith(".idx"));
+        faults.releaseAllRequests();
+        assertThat(damagedParts.get()).isEmpty();
+    }
+
+    @Test
+    void findsASmallReusedFileThatIsDamagedBehindItsEtag() throws IOException {
+        List<OutputCommit.Output> outputs = writeIndexedFile(OUTPUT_URI);
+        Path index =
+                directory.resolve("store").resolve((FILE_URI + ".idx").substring("s3://".length()));
+        FileTime time = Files.getLastModifiedTime(index);
+        Files.setLastModifiedTime(Files.write(index, new byte[TRAILER.length]), time);
+
+        assertThat(createReuseVerifier(outputs).findDamagedParts()).containsExactly(PART);
+    }
+
+    @Test
+    void readsNoCopyFromAnotherStore() throws Exception {
+        String sourceUri = StorageUris.formatFileUri(directory.resolve("local"));
+        var commit = new OutputCommit("s3://data/second", 2, writeIndexedFile(sourceUri));
+        Map<PartId, String> sourceUris = Map.of(PART, OutputLayout.getAttemptsUri(sourceUri, 1));
+
+        assertThat(new PartVerifier(new AttemptFiles(store), commit, sourceUris).findDamagedParts())
+                .isEmpty();
+        assertThat(listRequestedKeys("GET_OBJECT")).isEmpty();
     }
 
     @Test
@@ -167,10 +285,7 @@ class VerifiedVersionsTest extends StoreServerFixture {
                         7, part.length(), part.digest(), verifier.getVersionDigest(PART));
         var output = new OutputCommit.Output("files", FileLists.SUFFIX, List.of(copy));
         new OutputPublisher(store)
-                .verifyPendingParts(
-                        new OutputCommit("s3://data/second", 2, List.of(output)),
-                        "",
-                        ConcurrentHashMap.newKeySet());
+                .verifyPendingParts(new OutputCommit("s3://data/second", 2, List.of(output)), "");
     }
 
     @Test
@@ -192,10 +307,9 @@ class VerifiedVersionsTest extends StoreServerFixture {
 
     private List<PartId> findDamagedOwnParts(OutputCommit.Output output) throws IOException {
         return new PartVerifier(
-                        store,
+                        new AttemptFiles(store),
                         new OutputCommit(OUTPUT_URI, 1, List.of(output)),
-                        Map.of(),
-                        ConcurrentHashMap.newKeySet())
+                        Map.of())
                 .findDamagedParts();
     }
 

@@ -111,10 +111,7 @@ public final class DependencyStore {
             byte[] bytes =
                     store.callUntilAvailable(
                             objects -> isEnded ? new byte[0] : objects.readBytes(uri));
-            return DependencyRecords.createId(id.getOwnerJobId(), bytes).getDigest()
-                            == id.getDigest()
-                    ? Optional.of(DependencyRecord.parseFrom(bytes))
-                    : Optional.empty();
+            return DependencyRecords.parseRecord(id, bytes);
         } catch (IOException e) {
             LOG.info("Cannot read {}: {}", uri, e.toString());
             return Optional.empty();
