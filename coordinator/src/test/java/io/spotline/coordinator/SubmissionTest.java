@@ -282,6 +282,23 @@ class SubmissionTest extends SingleMemberFixture {
     }
 
     @Test
+    void refusesAPlanThatDoesNotFitBesideTheUnfinishedOnes() throws Exception {
+        // Each counts as 101.3 MB, for its 1,012,900 splits. Without a worker, they stay
+        // unfinished.
+        Source source = createSparseSource("large", 64L << 30);
+        String firstJobId =
+                group.submitJob(repeatSink(group.createRequest("first").build(), source, 700));
+        SubmitRequest.Builder second =
+                repeatSink(group.createRequest("second").build(), source, 700);
+
+        assertError(
+                group.postJob(second), "limit_exceeded", "submit it when one of them has ended");
+        assertThat(group.submitJob(repeatSink(group.createRequest("first").build(), source, 700)))
+                .isEqualTo(firstJobId);
+        group.submitJob(group.createRequest("small"));
+    }
+
+    @Test
     void refusesPackedTasksFromAClient() throws Exception {
         Source source =
                 Source.newBuilder()

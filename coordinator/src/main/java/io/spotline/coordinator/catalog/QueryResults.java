@@ -29,7 +29,7 @@ import java.util.concurrent.TimeUnit;
  * coordinator; see journal/planning-on-workers.md. Thread-safe.
  */
 public final class QueryResults {
-    /** With the threads of its route, this bounds the leader's memory. */
+    /** The size of a reply, which stays on the heap until the client has read it. */
     private static final int RANGE_BYTES = 4 << 20;
 
     private static final long MAX_RESULT_BYTES = 4L << 30;

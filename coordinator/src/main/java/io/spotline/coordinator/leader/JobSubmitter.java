@@ -8,11 +8,14 @@ import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.planning.PlanningRequest;
 import io.spotline.coordinator.planning.PlanningService;
 import io.spotline.coordinator.submission.AccessProbes;
+import io.spotline.coordinator.submission.ByteBudget;
 import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.PackedBranches;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.submission.ResumptionPlanner;
+import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.coordinator.submission.StalePlanException;
+import io.spotline.coordinator.submission.UnfinishedPlans;
 import io.spotline.coordinator.tenure.LeaderContext;
 import io.spotline.coordinator.tenure.RecordAppender;
 import io.spotline.protocol.Identifiers;
@@ -26,6 +29,7 @@ import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -47,6 +51,9 @@ final class JobSubmitter {
                     .maximumSize(MAX_REPLANNED_REQUEST_COUNT)
                     .<ByteString, Integer>build()
                     .asMap();
+    private final ByteBudget planningBudget =
+            new ByteBudget("the submissions that are being planned", SizeLimits.MAX_PLAN_BYTES);
+    private final UnfinishedPlans unfinishedPlans;
     private final Leader leader;
     private final LeaderContext context;
     private final PlanningService plannings;
@@ -65,21 +72,31 @@ final class JobSubmitter {
         this.barriers = barriers;
         state = leader.getState();
         appender = leader.getAppender();
+        unfinishedPlans = new UnfinishedPlans(this::listUnfinishedSubmissions);
     }
 
     /** Returns once the submission is in the decision log. */
     JobReport submitJob(SubmitRequest request, Caller caller)
+            throws IOException, InterruptedException {
+        try (ByteBudget.Reservation memory = planningBudget.openReservation()) {
+            return submitJob(request, caller, memory);
+        }
+    }
+
+    private JobReport submitJob(SubmitRequest request, Caller caller, ByteBudget.Reservation memory)
             throws IOException, InterruptedException {
         long jobId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         String key = request.getIdempotencyKey();
         if (request.hasGraph() && !request.hasSql()) {
             JobSubmitted submission =
                     context.planner()
-                            .createSubmission(PackedBranches.unpackBranches(request), jobId);
+                            .createSubmission(
+                                    PackedBranches.unpackBranches(request, memory), jobId);
             return submitOnce(
                     caller,
                     key,
                     jobId,
+                    memory,
                     () -> submission,
                     existing ->
                             existing.getDefinitionSha256()
@@ -94,6 +111,7 @@ final class JobSubmitter {
                         caller,
                         key,
                         jobId,
+                        memory,
                         () -> plannings.planSubmission(planning, jobId),
                         existing -> existing.getRequestDigest().equals(planning.getDigest()));
             } catch (StalePlanException e) {
@@ -111,6 +129,7 @@ final class JobSubmitter {
             Caller caller,
             String key,
             long newJobId,
+            ByteBudget.Reservation memory,
             SubmissionFactory factory,
             Predicate<KeyOwner> isSameSubmission)
             throws IOException, InterruptedException {
@@ -121,7 +140,8 @@ final class JobSubmitter {
             if (state.findKeyOwner(key).isEmpty()) {
                 commitSubmission(
                         factory.createSubmission().toBuilder().setOwner(caller.name()).build(),
-                        caller);
+                        caller,
+                        memory);
             }
         } catch (RequestRefusedException e) {
             // A concurrent request with the same key may have reserved or published the output.
@@ -150,36 +170,26 @@ final class JobSubmitter {
         return leader.getReporter().findLoggedReport(jobId).orElseThrow();
     }
 
-    private void commitSubmission(JobSubmitted submission, Caller caller)
+    private void commitSubmission(
+            JobSubmitted submission, Caller caller, ByteBudget.Reservation memory)
             throws IOException, InterruptedException {
         JobDefinition definition = submission.getDefinition();
         checkOutput(submission);
         JobSubmitted pinned =
                 ResumptionPlanner.addResumption(
-                        context.planner().pinInputs(submission, state.getJarGeneration()),
+                        context.planner().pinInputs(submission, state.getJarGeneration(), memory),
                         state,
                         context.store());
         AccessProbes.checkAccess(context.store(), pinned);
         JobSubmitted planned = leader.getCaches().addLookup(pinned, caller);
         // Another job can have published and ended while the inputs were listed.
         checkOutput(submission);
-        claimCache(planned);
-        int groupEpoch = leader.getMember().getGroup().getGroupEpoch();
-        RecordOutcome outcome =
-                appender.commitRecord(
-                        leader.getClock()
-                                .createRecord(definition.getJobId())
-                                .setJobSubmitted(
-                                        planned.toBuilder()
-                                                .setGroupEpoch(groupEpoch)
-                                                .setHasOutputMarker(
-                                                        !StorageUris.isS3Uri(
-                                                                definition.getOutputUri()))));
+        RecordOutcome outcome = unfinishedPlans.admitSubmission(planned, () -> commitPlan(planned));
         if (outcome == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
             return;
         }
         if (outcome == RecordOutcome.RECORD_OUTCOME_CACHE_DELETED) {
-            commitSubmission(submission, caller);
+            commitSubmission(submission, caller, memory);
             return;
         }
         if (outcome == RecordOutcome.RECORD_OUTCOME_DATA_RELEASED) {
@@ -192,6 +202,28 @@ final class JobSubmitter {
                     "jar " + definition.getJarSha256() + " has expired; upload it again");
         }
         throw createReservationRefusal(definition.getOutputUri());
+    }
+
+    private RecordOutcome commitPlan(JobSubmitted planned)
+            throws IOException, InterruptedException {
+        claimCache(planned);
+        JobDefinition definition = planned.getDefinition();
+        int groupEpoch = leader.getMember().getGroup().getGroupEpoch();
+        return appender.commitRecord(
+                leader.getClock()
+                        .createRecord(definition.getJobId())
+                        .setJobSubmitted(
+                                planned.toBuilder()
+                                        .setGroupEpoch(groupEpoch)
+                                        .setHasOutputMarker(
+                                                !StorageUris.isS3Uri(definition.getOutputUri()))));
+    }
+
+    private List<JobSubmitted> listUnfinishedSubmissions() {
+        return state.getJobs().stream()
+                .filter(job -> !job.isEnded())
+                .map(job -> job.getSubmission().getJobSubmitted())
+                .toList();
     }
 
     /** Precedes the submission, so that no cache has entries without an owner. */

@@ -2,6 +2,7 @@ package io.spotline.coordinator.rest;
 
 import io.spotline.coordinator.access.Caller;
 import io.spotline.coordinator.replication.NotLeaderException;
+import io.spotline.coordinator.submission.ByteBudget;
 import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.JarRepository;
 import io.spotline.coordinator.submission.RequestRefusedException;
@@ -61,6 +62,9 @@ public final class RestServer implements AutoCloseable {
     private final Authenticator authenticator;
     private final LeaderForwarder forwarder;
     private final HandlerPool handlerPool = new HandlerPool();
+    private final ByteBudget relayedReplies =
+            new ByteBudget(
+                    "the unsent replies from the leader", HandlerPool.MAX_REPLY_BYTES_PER_ROUTE);
     private final Server server;
 
     /** Serves HTTP on a loopback {@code address}, and HTTPS on any other. */
@@ -152,7 +156,7 @@ public final class RestServer implements AutoCloseable {
         InputStream body = Content.Source.asInputStream(request);
         Route route;
         ApiRequest apiRequest;
-        byte[] reply;
+        HandlerPool.Reply reply;
         Duration waitTime = Duration.ZERO;
         try {
             URI uri = parseUri(request);
@@ -172,32 +176,58 @@ public final class RestServer implements AutoCloseable {
                 waitTime = apiRequest.getWaitTime();
                 coordinator.getLeaderService().awaitJobEnd(apiRequest.getJobId(), waitTime);
             }
-            reply = runHandler(route, apiRequest);
+            reply = runHandler(route, apiRequest, request.getLength());
         } catch (IOException | InterruptedException | RuntimeException e) {
             Optional<HttpResponse<byte[]>> leaderReply =
                     classifyException(e) == ErrorCode.NOT_LEADER
                             ? forwarder.forwardRequest(request, waitTime)
                             : Optional.empty();
             if (leaderReply.isPresent()) {
-                int status = leaderReply.get().statusCode();
-                String mediaType =
-                        leaderReply
-                                .get()
-                                .headers()
-                                .firstValue(HttpHeader.CONTENT_TYPE.asString())
-                                .orElse(Route.JSON_MEDIA_TYPE);
-                sendReply(response, status, mediaType, leaderReply.get().body());
+                relayReply(request, body, response, leaderReply.get());
             } else {
                 sendError(request, body, response, e);
             }
             return;
         }
-        sendReply(response, apiRequest.getReplyStatus(), route.responseType().mediaType(), reply);
+        try (reply) {
+            sendReply(
+                    response,
+                    apiRequest.getReplyStatus(),
+                    route.responseType().mediaType(),
+                    reply.body());
+        }
     }
 
-    private byte[] runHandler(Route route, ApiRequest request)
+    /** {@code bodyLength} is -1 if it is unknown. */
+    private HandlerPool.Reply runHandler(Route route, ApiRequest request, long bodyLength)
             throws IOException, InterruptedException {
-        return handlerPool.runHandler(route, () -> route.handler().handleRequest(request));
+        // The handler refuses a longer body unread, and a jar is streamed.
+        long loadedBytes = 0;
+        if (route.hasJsonBody() && bodyLength <= SizeLimits.MAX_REQUEST_BYTES) {
+            loadedBytes = bodyLength < 0 ? SizeLimits.MAX_REQUEST_BYTES : bodyLength;
+        }
+        return handlerPool.runHandler(
+                route, loadedBytes, () -> route.handler().handleRequest(request));
+    }
+
+    private void relayReply(
+            Request request, InputStream body, Response response, HttpResponse<byte[]> leaderReply)
+            throws IOException {
+        try (ByteBudget.Reservation memory = relayedReplies.openReservation()) {
+            try {
+                // No permit limits the number of replies that would wait here.
+                memory.addBytes(leaderReply.body().length, Duration.ZERO);
+            } catch (RequestRefusedException e) {
+                sendError(request, body, response, e);
+                return;
+            }
+            String mediaType =
+                    leaderReply
+                            .headers()
+                            .firstValue(HttpHeader.CONTENT_TYPE.asString())
+                            .orElse(Route.JSON_MEDIA_TYPE);
+            sendReply(response, leaderReply.statusCode(), mediaType, leaderReply.body());
+        }
     }
 
     private static URI parseUri(Request request) throws RequestRefusedException {

@@ -40,6 +40,10 @@ record Route(
         return query.isEmpty() ? List.of() : List.of(query.split("&", -1));
     }
 
+    boolean hasJsonBody() {
+        return requestType != null && requestType.schema() != null;
+    }
+
     boolean requiresToken() {
         return !path.equals("/health") && !path.equals("/");
     }

@@ -1,5 +1,6 @@
 package io.spotline.coordinator.submission;
 
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.SubmitRequest;
@@ -14,6 +15,7 @@ import java.util.zip.InflaterInputStream;
  */
 public final class PackedBranches {
     private static final int MIN_BRANCH_COUNT = 1000;
+    private static final long MAX_MEASURED_BYTES = 1 << 30;
 
     private PackedBranches() {}
 
@@ -34,22 +36,26 @@ public final class PackedBranches {
                 .build();
     }
 
-    public static SubmitRequest unpackBranches(SubmitRequest request)
+    /** Adds the size of the branches to {@code memory} before it allocates them. */
+    public static SubmitRequest unpackBranches(SubmitRequest request, ByteBudget.Reservation memory)
             throws RequestRefusedException {
         if (request.getPackedBranches().isEmpty()) {
             return request;
         }
-        try (InputStream input = new InflaterInputStream(request.getPackedBranches().newInput())) {
-            byte[] bytes = input.readNBytes(SizeLimits.MAX_PLAN_BYTES + 1);
-            SizeLimits.checkLimit(
-                    "the size of the branches in bytes, so far,",
-                    bytes.length,
-                    SizeLimits.MAX_PLAN_BYTES);
+        try (InputStream measuredInput = openBranches(request);
+                InputStream input = openBranches(request)) {
+            long branchBytes =
+                    ByteStreams.exhaust(ByteStreams.limit(measuredInput, MAX_MEASURED_BYTES));
+            PlanLimits.checkPlanBytes(
+                    "the size of the branches in bytes"
+                            + (branchBytes < MAX_MEASURED_BYTES ? "" : ", so far,"),
+                    branchBytes);
+            memory.addBytes(branchBytes);
             return request.toBuilder()
                     .clearPackedBranches()
                     .setGraph(
                             request.getGraph().toBuilder()
-                                    .addAllBranches(StageGraph.parseFrom(bytes).getBranchesList()))
+                                    .addAllBranches(StageGraph.parseFrom(input).getBranchesList()))
                     .build();
         } catch (RequestRefusedException e) {
             throw e;
@@ -57,5 +63,9 @@ public final class PackedBranches {
             throw ErrorCode.INVALID_REQUEST.createException(
                     "packed_branches is invalid: " + e.getMessage());
         }
+    }
+
+    private static InputStream openBranches(SubmitRequest request) {
+        return new InflaterInputStream(request.getPackedBranches().newInput());
     }
 }

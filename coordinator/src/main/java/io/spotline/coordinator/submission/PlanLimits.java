@@ -42,7 +42,7 @@ final class PlanLimits {
         }
     }
 
-    private static long countSharedSplits(StageGraph graph) {
+    static long countSharedSplits(StageGraph graph) {
         return graph.getStagesList().stream()
                 .mapToLong(stage -> SourceTasks.countPackedSplits(stage.getSource()))
                 .sum();

@@ -41,6 +41,7 @@ final class SourcePinner {
 
     private final ObjectStore store;
     private final long unpinnedPlanBytes;
+    private final ByteBudget.Reservation memory;
     private final LocalInputs localInputs;
     private final PlainDirectories plainDirectories = new PlainDirectories();
     private final Map<Listing, PlannedListing> plannedListings = new HashMap<>();
@@ -64,8 +65,9 @@ final class SourcePinner {
     }
 
     /** {@code unpinnedPlanBytes} is the size of the submission without the sources' tasks. */
-    SourcePinner(ObjectStore store, long unpinnedPlanBytes) {
+    SourcePinner(ObjectStore store, long unpinnedPlanBytes, ByteBudget.Reservation memory) {
         this.store = store;
+        this.memory = memory;
         this.unpinnedPlanBytes = unpinnedPlanBytes;
         localInputs = new LocalInputs(store);
     }
@@ -129,12 +131,15 @@ final class SourcePinner {
                                     listing.glob().isEmpty()
                                             ? List.of()
                                             : listPlannedInputs(listing);
-                            long count =
-                                    objects.size()
-                                            * sourceCountsByListing.getOrDefault(listing, 0L);
-                            return fileCount.addAndGet(count) > SizeLimits.MAX_INPUT_FILE_COUNT
-                                    ? List.of()
-                                    : objects;
+                            long sourceCount = sourceCountsByListing.getOrDefault(listing, 0L);
+                            if (fileCount.addAndGet(objects.size() * sourceCount)
+                                    > SizeLimits.MAX_INPUT_FILE_COUNT) {
+                                return List.of();
+                            }
+                            memory.addBytes(
+                                    objects.stream().mapToLong(InputSplit::getSerializedSize).sum()
+                                            * sourceCount);
+                            return objects;
                         });
         PlanLimits.checkFileCount("the input file count", fileCount.get());
         return objectsByListing;

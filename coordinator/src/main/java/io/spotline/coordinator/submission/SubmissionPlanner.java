@@ -227,14 +227,18 @@ public final class SubmissionPlanner {
         }
     }
 
-    /** Checks the jar in the store, and returns the submission with its splits. */
-    public JobSubmitted pinInputs(JobSubmitted submission, long currentJarGeneration)
+    /**
+     * Checks the jar in the store, and returns the submission with its splits. Adds their size to
+     * {@code memory}.
+     */
+    public JobSubmitted pinInputs(
+            JobSubmitted submission, long currentJarGeneration, ByteBudget.Reservation memory)
             throws IOException {
         JobDefinition definition = submission.getDefinition();
         long jarGeneration = jars.findGeneration(currentJarGeneration, definition.getJarSha256());
         jars.checkClass(jarGeneration, definition.getJarSha256(), definition.getClassName());
         StageGraph.Builder graph = submission.getGraph().toBuilder();
-        new SourcePinner(store, submission.getSerializedSize()).pinSources(graph);
+        new SourcePinner(store, submission.getSerializedSize(), memory).pinSources(graph);
         PlanLimits.checkSplitCounts(graph.build());
         InputLimits.scaleLimits(graph);
         ManifestLimit.checkGraph(graph.build());

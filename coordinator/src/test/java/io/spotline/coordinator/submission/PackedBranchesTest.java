@@ -7,6 +7,8 @@ import io.spotline.protocol.message.SubmitRequest;
 import org.junit.jupiter.api.Test;
 
 class PackedBranchesTest {
+    private final ByteBudget.Reservation memory = new ByteBudget("branches", 0).openReservation();
+
     private static SubmitRequest createRequest(int nameLength) {
         SubmitRequest.Builder request = SubmitRequest.newBuilder().setName("night");
         for (int index = 0; index < 1000; index++) {
@@ -23,7 +25,7 @@ class PackedBranchesTest {
         SubmitRequest packed = PackedBranches.packBranches(createRequest(100));
 
         assertThat(packed.getSerializedSize()).isLessThan(10_000);
-        assertThat(PackedBranches.unpackBranches(packed)).isEqualTo(createRequest(100));
+        assertThat(PackedBranches.unpackBranches(packed, memory)).isEqualTo(createRequest(100));
     }
 
     @Test
@@ -35,9 +37,9 @@ class PackedBranchesTest {
                         .setPackedBranches(packed.getPackedBranches().substring(0, 100))
                         .build();
 
-        assertThatThrownBy(() -> PackedBranches.unpackBranches(packed))
-                .hasMessageContaining("exceeds the limit");
-        assertThatThrownBy(() -> PackedBranches.unpackBranches(truncated))
+        assertThatThrownBy(() -> PackedBranches.unpackBranches(packed, memory))
+                .hasMessageContaining("is 67119890, which exceeds the limit");
+        assertThatThrownBy(() -> PackedBranches.unpackBranches(truncated, memory))
                 .hasMessageContaining("packed_branches is invalid");
     }
 }
