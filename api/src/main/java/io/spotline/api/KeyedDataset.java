@@ -86,8 +86,9 @@ public interface KeyedDataset<K, T> {
     /**
      * Emits one result for each pair of records with equal keys in which each starts before the
      * other ends, so ends are exclusive. The time is linear in the records and the results, however
-     * long or dense the intervals are. Every worker loads a few bytes per record of {@code other},
-     * or all of a {@link #broadcast} one, whatever its size.
+     * long or dense the intervals are. Every worker loads a few bytes per record of {@code other}
+     * and each of its keys with about 80 bytes, or all of a {@link #broadcast} one, whatever its
+     * size.
      */
     <U, R> Dataset<R> overlapJoin(
             KeyedDataset<K, U> other,

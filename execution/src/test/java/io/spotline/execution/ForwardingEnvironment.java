@@ -2,6 +2,7 @@ package io.spotline.execution;
 
 import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.execution.task.OutputStore;
+import io.spotline.execution.task.TableBudget;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.partition.Compression;
 import io.spotline.protocol.message.InputSplit;
@@ -33,6 +34,11 @@ abstract class ForwardingEnvironment implements TaskEnvironment {
     @Override
     public InputStream openSource(InputSplit split, long offset) throws IOException {
         return environment.openSource(split, offset);
+    }
+
+    @Override
+    public TableBudget getTableBudget() {
+        return environment.getTableBudget();
     }
 
     @Override

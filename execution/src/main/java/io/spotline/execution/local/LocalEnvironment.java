@@ -2,6 +2,7 @@ package io.spotline.execution.local;
 
 import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.execution.task.OutputStore;
+import io.spotline.execution.task.TableBudget;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.partition.Compression;
 import io.spotline.format.source.AccessPointStore;
@@ -19,6 +20,7 @@ import java.util.function.IntFunction;
 /** The environment of one task of a {@link LocalRunner}. */
 record LocalEnvironment(
         LocalRunner.Options options,
+        TableBudget tableBudget,
         ObjectStore store,
         IntFunction<List<MemorySegment>> sliceInput,
         Path scratchDirectory,
@@ -46,6 +48,11 @@ record LocalEnvironment(
     @Override
     public AccessPointStore getAccessPoints() {
         return accessPoints;
+    }
+
+    @Override
+    public TableBudget getTableBudget() {
+        return tableBudget;
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.jvm.JobDefaultsScope;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.plan.JobLoader;
+import io.spotline.execution.task.TableBudget;
 import io.spotline.format.partition.Compression;
 import io.spotline.format.source.AccessPointStore;
 import io.spotline.format.source.InMemoryAccessPoints;
@@ -109,6 +110,7 @@ public final class LocalRunner {
     private final Path scratchDirectory;
     private final StageGraph graph;
     private final LocalSideFiles sideFiles;
+    private final TableBudget tableBudget;
     private final Map<Integer, StageOutput> outputsByStageIndex = new ConcurrentHashMap<>();
 
     private final FailedBranches failedBranches;
@@ -129,6 +131,7 @@ public final class LocalRunner {
         this.graph = graph;
         failedBranches = new FailedBranches(graph, options.maxFailedBranchCount());
         this.sideFiles = new LocalSideFiles(graph, store, scratchDirectory);
+        this.tableBudget = new TableBudget(options.threadCount(), options.memoryBudgetBytes());
         this.executor = Executors.newFixedThreadPool(options.threadCount());
     }
 
@@ -468,6 +471,7 @@ public final class LocalRunner {
         LocalEnvironment environment =
                 new LocalEnvironment(
                         options,
+                        tableBudget,
                         store,
                         index ->
                                 getOutput(inputs.get(index).getStageIndex())

@@ -125,7 +125,7 @@ public final class Aggregation<K, T, P, R> {
             KeyDefinition<K, T> key,
             Codec<Object> codec,
             UnaryOperator<Object> retainRecord,
-            BinaryOperator<Object> merge) {
+            Fold<Object, Object> fold) {
         Aggregation<K, T, Object, Object> aggregation =
                 new Aggregation<>(
                         key,
@@ -134,7 +134,7 @@ public final class Aggregation<K, T, P, R> {
                         () -> codec,
                         () -> null,
                         null,
-                        new Fold.Merge<>(merge),
+                        fold,
                         null);
         aggregation.isShared = true;
         return aggregation;

@@ -1,6 +1,7 @@
 package io.spotline.execution.operator;
 
 import io.spotline.execution.shuffle.EntryBuilder;
+import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.Codecs;
@@ -33,7 +34,8 @@ interface BroadcastTable<V> {
 
     /**
      * Returns the table of the step's side input. A broadcast is on the heap if it fits half the
-     * memory budget, and the rows of one task if they fit an eighth.
+     * memory budget, and the rows of one task if they fit an eighth. Both must also fit the
+     * worker's {@code TableBudget}.
      *
      * @param checkUnrequestedKey can name a more specific cause before the task fails for a key
      *     that it did not request
@@ -54,10 +56,17 @@ interface BroadcastTable<V> {
         if (!context.hasPartitionedTable()) {
             long maxHeapBytes = task.getEnvironment().getMemoryBudgetBytes() / 2;
             Supplier<Shared<V>> buildShared =
-                    () -> new TableBuilder<>(context, rows, maxHeapBytes).buildTable();
+                    () ->
+                            new TableBuilder<>(context, rows, maxHeapBytes, /* mayEvict= */ true)
+                                    .buildTable();
+            // Tables that evicted each other in turn would be built for every task.
+            Supplier<Shared<V>> rebuildShared =
+                    () ->
+                            new TableBuilder<>(context, rows, maxHeapBytes, /* mayEvict= */ false)
+                                    .buildTable();
             BroadcastTable<V> view;
             do {
-                view = context.getSharedTable(key, buildShared).openView(task);
+                view = context.getSharedTable(key, buildShared, rebuildShared).openView(task);
             } while (view == null);
             return view;
         }
@@ -108,10 +117,11 @@ interface BroadcastTable<V> {
                                         null,
                                         context.isBehindCut()),
                                 encoding,
-                                task.getEnvironment().getMemoryBudgetBytes() / 8)
+                                task.getEnvironment().getMemoryBudgetBytes() / 8,
+                                /* mayEvict= */ true)
                         .buildTable();
-        if (table instanceof MappedTable<V> mappedTable) {
-            task.registerResource(mappedTable::releaseResources);
+        if (table instanceof BroadcastCache.Releasable releasable) {
+            task.registerResource(releasable::releaseResources);
         }
         return Objects.requireNonNull(table.openView(task));
     }

@@ -102,7 +102,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         this.aggregation = aggregation;
         this.fold = fold;
         this.limitsAccumulators =
-                fold instanceof Fold.Merge
+                !(fold instanceof Fold.Top)
                         && context.task().getPlanVersion()
                                 >= MIN_PLAN_VERSION_WITH_ACCUMULATOR_LIMIT;
         this.limitsHeap = context.task().getPlanVersion() >= MIN_PLAN_VERSION_WITH_HEAP_LIMITS;
@@ -249,11 +249,10 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
 
     private void checkTable(P partial) {
         if (recordsUntilSizeSample <= 0) {
-            entry.finishEntry(partialCodec, partial);
-            int length = entry.getEntryLength();
+            long length = measureEntries(fold.createAccumulator(partial));
             recordsUntilSizeSample =
                     Math.clamp(SIZE_SAMPLE_BYTES / length, 1, MAX_SIZE_SAMPLE_INTERVAL);
-            inputBytes += (long) length * recordsUntilSizeSample;
+            inputBytes += length * recordsUntilSizeSample;
             if (limitsAccumulators && --checksUntilAccumulatorSample <= 0) {
                 sampleAccumulator();
             }
@@ -289,12 +288,21 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     /** Samples all keys equally often, and large accumulators at longer intervals. */
     private void sampleAccumulator() {
         sampledIndex = (sampledIndex + ACCUMULATOR_SAMPLE_STRIDE) % MAX_KEY_COUNT;
-        List<P> values = new ArrayList<>();
-        fold.emitValues(accumulators.get(sampledIndex % accumulators.size()), values::add);
-        entry.finishEntry(partialCodec, values.getLast());
-        int length = entry.getEntryLength();
+        long length = measureEntries(accumulators.get(sampledIndex % accumulators.size()));
         meanAccumulatorBytes += ACCUMULATOR_SAMPLE_WEIGHT * (length - meanAccumulatorBytes);
-        checksUntilAccumulatorSample = length / SIZE_SAMPLE_BYTES;
+        checksUntilAccumulatorSample = (int) (length / SIZE_SAMPLE_BYTES);
+    }
+
+    /** Returns the encoded size of the entries of {@code accumulator}, with the current key. */
+    private long measureEntries(A accumulator) {
+        List<P> values = new ArrayList<>(1);
+        fold.emitValues(accumulator, values::add);
+        long length = 0;
+        for (P value : values) {
+            entry.finishEntry(partialCodec, value);
+            length += entry.getEntryLength();
+        }
+        return length;
     }
 
     private void flushTable() {

@@ -86,7 +86,12 @@ public record OperatorContext(
 
     /** Returns what {@code definition} derives from the side input, built once per worker. */
     public <T> T getSharedTable(Object definition, Supplier<T> buildTable) {
+        return getSharedTable(definition, buildTable, buildTable);
+    }
+
+    /** Calls {@code rebuildTable} instead if the table has been evicted. */
+    <T> T getSharedTable(Object definition, Supplier<T> buildTable, Supplier<T> rebuildTable) {
         int stageIndex = task.getStage().getInputs(sideInputIndex).getStageIndex();
-        return task.getBroadcastCache().getTable(stageIndex, definition, buildTable);
+        return task.getBroadcastCache().getTable(stageIndex, definition, buildTable, rebuildTable);
     }
 }

@@ -1,11 +1,16 @@
 package io.spotline.execution.operator;
 
+import io.spotline.api.Emitter;
 import io.spotline.format.codec.ByteReader;
 import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.Codecs;
+import io.spotline.format.codec.HeapSizes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One combiner for several aggregations of one keyed dataset, so a key is hashed and shuffled once.
@@ -16,6 +21,11 @@ import java.util.function.UnaryOperator;
 public final class SharedCombiner<K, T> {
     private static final byte ACCUMULATORS_FLAG = 0;
     private static final byte RECORD_FLAG = 1;
+
+    /** In UTF-8, text can take three times its estimate, which must fit one record. */
+    private static final long MAX_ENTRY_HEAP_BYTES = 16 << 20;
+
+    private static final int MIN_PLAN_VERSION_WITH_ENTRY_LIMIT = 6;
 
     private final KeyDefinition<K, T> key;
     private final List<Aggregation<K, T, ?, ?>> aggregations;
@@ -29,9 +39,8 @@ public final class SharedCombiner<K, T> {
     /** Returns the map side; merge failures get {@code name}. */
     public OutputFactory<T> createCombiner(String name) {
         return context -> {
-            Values values = new Values();
-            return Aggregation.defineLazyMerge(
-                            key, values, values::createAccumulators, values::mergeAccumulators)
+            Values values = new Values(context);
+            return Aggregation.defineLazyMerge(key, values, values::createAccumulators, values)
                     .createCombiner(name)
                     .createOperator(context);
         };
@@ -44,21 +53,24 @@ public final class SharedCombiner<K, T> {
 
     private <P, R> KeyedReader<R> createReader(Aggregation<K, T, P, R> aggregation, int index) {
         return (context, sources, output) -> {
-            Values values = new Values();
+            Values values = new Values(context);
             KeyedInput<K, Object> input = new KeyedInput<>(sources.openSource(0, key), key, values);
             Fold<P, Object> fold = eraseAccumulatorType(aggregation.fold);
             return aggregation.createStep(
                     context,
                     input,
                     partials -> {
-                        input.nextValue();
-                        Object accumulator = values.readAccumulator(input, index);
+                        Object accumulator = null;
                         while (input.nextValue()) {
-                            accumulator =
-                                    fold.mergeAccumulators(
-                                            accumulator, values.readAccumulator(input, index));
+                            Object later = values.readAccumulator(input, index);
+                            if (later != null) {
+                                accumulator =
+                                        accumulator == null
+                                                ? later
+                                                : fold.mergeAccumulators(accumulator, later);
+                            }
                         }
-                        fold.emitValues(accumulator, partials);
+                        fold.emitValues(Objects.requireNonNull(accumulator), partials);
                     },
                     output);
         };
@@ -70,10 +82,16 @@ public final class SharedCombiner<K, T> {
     }
 
     /** The operations on values. No record type is an array of objects. */
-    private final class Values implements Codec<Object> {
+    private final class Values implements Codec<Object>, Fold<Object, Object> {
         private final Codec<T> recordCodec = Codecs.getCodec(key.recordType());
         private final List<Component<T, ?>> components =
                 aggregations.stream().<Component<T, ?>>map(Component::createComponent).toList();
+
+        private final boolean limitsEntries;
+
+        Values(OperatorContext context) {
+            limitsEntries = context.task().getPlanVersion() >= MIN_PLAN_VERSION_WITH_ENTRY_LIMIT;
+        }
 
         Object createAccumulators(Object record) {
             Object[] accumulators = new Object[components.size()];
@@ -84,7 +102,35 @@ public final class SharedCombiner<K, T> {
             return accumulators;
         }
 
-        Object mergeAccumulators(Object left, Object right) {
+        @Override
+        public Object createAccumulator(Object accumulators) {
+            return accumulators;
+        }
+
+        @Override
+        public Object addValue(Object accumulators, Object later) {
+            return mergeAccumulators(accumulators, later);
+        }
+
+        /** Spreads large accumulators over consecutive entries, in which some of them are null. */
+        @Override
+        public void emitValues(Object accumulators, Emitter<Object> output) {
+            if (!limitsEntries || HeapSizes.estimateBytes(accumulators) <= MAX_ENTRY_HEAP_BYTES) {
+                output.emit(accumulators);
+                return;
+            }
+            for (int index = 0; index < components.size(); index++) {
+                for (Object part :
+                        components.get(index).splitAccumulator(((Object[]) accumulators)[index])) {
+                    Object[] entry = new Object[components.size()];
+                    entry[index] = part;
+                    output.emit(entry);
+                }
+            }
+        }
+
+        @Override
+        public Object mergeAccumulators(Object left, Object right) {
             Object[] accumulators = (Object[]) left;
             for (int index = 0; index < accumulators.length; index++) {
                 accumulators[index] =
@@ -96,7 +142,8 @@ public final class SharedCombiner<K, T> {
             return accumulators;
         }
 
-        Object readAccumulator(KeyedInput<K, Object> input, int index) {
+        /** Returns null if the entry has only the accumulators of other aggregations. */
+        @Nullable Object readAccumulator(KeyedInput<K, Object> input, int index) {
             return input.getLastValueByte() == RECORD_FLAG
                     ? components.get(index).createAccumulator(input.decodeValue(recordCodec))
                     : ((Object[]) input.decodeValue())[index];
@@ -118,7 +165,7 @@ public final class SharedCombiner<K, T> {
         /** Decodes a value that has {@code ACCUMULATORS_FLAG}. */
         @Override
         public Object decode(ByteReader reader) {
-            Object[] accumulators = new Object[components.size()];
+            @Nullable Object[] accumulators = new Object[components.size()];
             for (int index = 0; index < accumulators.length; index++) {
                 accumulators[index] = components.get(index).decodeAccumulator(reader);
             }
@@ -144,19 +191,32 @@ public final class SharedCombiner<K, T> {
             return fold.createAccumulator(copier.apply(aggregation.createPartial(record)));
         }
 
+        /**
+         * Returns one accumulator for each partial value. Merged in order, they equal the original.
+         */
+        List<Object> splitAccumulator(Object accumulator) {
+            List<Object> parts = new ArrayList<>();
+            fold.emitValues(accumulator, partial -> parts.add(fold.createAccumulator(partial)));
+            return parts;
+        }
+
         /** Writes each partial value after the flag true, and then the flag false. */
-        void encodeAccumulator(ByteWriter writer, Object accumulator) {
-            fold.emitValues(
-                    accumulator,
-                    partial -> {
-                        writer.writeBoolean(true);
-                        codec.encode(writer, partial);
-                    });
+        void encodeAccumulator(ByteWriter writer, @Nullable Object accumulator) {
+            if (accumulator != null) {
+                fold.emitValues(
+                        accumulator,
+                        partial -> {
+                            writer.writeBoolean(true);
+                            codec.encode(writer, partial);
+                        });
+            }
             writer.writeBoolean(false);
         }
 
-        Object decodeAccumulator(ByteReader reader) {
-            reader.readBoolean(); // An accumulator has at least one value.
+        @Nullable Object decodeAccumulator(ByteReader reader) {
+            if (!reader.readBoolean()) {
+                return null;
+            }
             Object accumulator = fold.createAccumulator(codec.decode(reader));
             while (reader.readBoolean()) {
                 accumulator = fold.addValue(accumulator, codec.decode(reader));

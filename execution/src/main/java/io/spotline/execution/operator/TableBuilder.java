@@ -4,6 +4,7 @@ import io.spotline.execution.shuffle.EntryBuilder;
 import io.spotline.execution.shuffle.EntryLayout;
 import io.spotline.execution.shuffle.EntrySorter;
 import io.spotline.execution.task.SideOutputCollector;
+import io.spotline.execution.task.TableBudget;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.Codec;
 import io.spotline.format.codec.HeapSizes;
@@ -20,8 +21,11 @@ final class TableBuilder<V> {
     /** The approximate heap cost of a record's index, beyond its key. */
     private static final int RECORD_OVERHEAD_BYTES = 64;
 
-    /** A sort holds the encoding of a record too, and a stage can have several tables. */
+    /** A sort holds the encoding of a record too, and a character can take two bytes. */
     private static final int ROW_BYTES_FACTOR = 2;
+
+    /** A table reserves its heap in such steps. A smaller one needs less than its files would. */
+    private static final int RESERVATION_STEP_BYTES = 64 << 10;
 
     /** The result of {@code encodeKey} needs only the key. */
     record Encoding<V>(
@@ -33,32 +37,53 @@ final class TableBuilder<V> {
     private final OperatorContext context;
     private final Encoding<V> encoding;
     private final long maxHeapBytes;
+    private final boolean mayEvict;
+    private final TableBudget.Reservation<BroadcastTable<V>> reservation;
     private HeapTable<V> table = new HeapTable<>();
     // Has the rows with long keys until their range is known.
     private DenseTable.Builder<V> longKeyRows = new DenseTable.Builder<>();
     private @Nullable EntrySorter sorter;
     private long heapBytes;
+    private long reservedBytes = RESERVATION_STEP_BYTES;
+    private boolean fitsHeap = true;
 
-    TableBuilder(OperatorContext context, Encoding<V> encoding, long maxHeapBytes) {
+    /** If {@code mayEvict}, the table can replace others that no task is using. */
+    TableBuilder(
+            OperatorContext context, Encoding<V> encoding, long maxHeapBytes, boolean mayEvict) {
         this.context = context;
         this.encoding = encoding;
         this.maxHeapBytes = maxHeapBytes;
+        this.mayEvict = mayEvict;
+        reservation = context.task().getEnvironment().getTableBudget().openReservation();
+        context.task().registerResource(reservation::endUse);
     }
 
     BroadcastTable.Shared<V> buildTable() {
+        BroadcastTable.Shared<V> result = null;
+        try {
+            result = readTable();
+            return result;
+        } finally {
+            if (!(result instanceof ResidentTable)) {
+                reservation.releaseTable();
+            }
+        }
+    }
+
+    private BroadcastTable.Shared<V> readTable() {
         // The key function runs on each worker, so it must not count.
         SideOutputCollector.runWithCollector(
                 null,
                 () -> RecordCollector.readSideInput(context, encoding.codec, this::addRecord));
         if (sorter != null) {
             sorter.sortEntries();
-            if (heapBytes > maxHeapBytes) {
+            if (!fitsHeap) {
                 return mapTable(sorter);
             }
             table.addGroups(sorter, new EntryBuilder(encoding.layout), encoding.codec);
         }
-        BroadcastTable<V> finished = finishTable();
-        return _ -> finished;
+        reservation.setTable(finishTable());
+        return new ResidentTable<>(reservation);
     }
 
     private BroadcastTable<V> finishTable() {
@@ -77,14 +102,18 @@ final class TableBuilder<V> {
 
     private void addRecord(V record) {
         try {
-            if (sorter == null && (heapBytes > maxHeapBytes || encoding.layout.hasOrder())) {
-                startSorting();
-            }
+
             heapBytes +=
                     RECORD_OVERHEAD_BYTES
                             + (record instanceof ResponseCodec.AbsentKey
                                     ? 0
                                     : ROW_BYTES_FACTOR * HeapSizes.estimateBytes(record));
+            if (fitsHeap && heapBytes > Math.min(reservedBytes, maxHeapBytes)) {
+                reserveHeap();
+            }
+            if (sorter == null && (!fitsHeap || encoding.layout.hasOrder())) {
+                startSorting();
+            }
             EntryBuilder entry =
                     (sorter == null ? encoding.encodeKey : encoding.encodeEntry).apply(record);
             heapBytes += entry.getKeyLength();
@@ -97,6 +126,14 @@ final class TableBuilder<V> {
             }
         } catch (Throwable cause) {
             throw context.recordFailure(record, cause);
+        }
+    }
+
+    private void reserveHeap() {
+        reservedBytes = heapBytes + RESERVATION_STEP_BYTES;
+        fitsHeap = heapBytes <= maxHeapBytes && reservation.tryResize(reservedBytes, mayEvict);
+        if (!fitsHeap) {
+            reservation.tryResize(0, /* mayEvict= */ false);
         }
     }
 

@@ -4,6 +4,7 @@ import io.spotline.format.codec.ByteReader;
 import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.codec.Bytes;
 import io.spotline.format.codec.Codecs;
+import java.util.Arrays;
 
 /** A job's records as bytes inside the engine's own records, which cannot be generic. */
 final class EmbeddedRecords {
@@ -13,6 +14,12 @@ final class EmbeddedRecords {
         ByteWriter writer = new ByteWriter();
         Codecs.getCodec(type).encode(writer, record);
         return copyPadded(writer);
+    }
+
+    /** For a record that is decoded from a larger array, which has the padding. */
+    static <T> byte[] encodeUnpadded(Class<T> type, T record) {
+        byte[] bytes = encodeRecord(type, record);
+        return Arrays.copyOf(bytes, bytes.length - Bytes.PADDING_BYTES);
     }
 
     static <T> T decodeRecord(Class<T> type, byte[] records, int offset) {

@@ -18,8 +18,8 @@ import java.util.List;
  *
  * <p>A node has a header, the sketch of each group of consecutive entries, the sketch of each
  * entry, the offset of each entry, and the entries. An entry has its start, its end and its
- * <i>payload</i>: an encoded row, or the index of a child. Above the leaves, one row follows, which
- * supplies the key.
+ * <i>payload</i>: an encoded row, or the index of a child. Above the leaves, the key follows, or
+ * one row that supplies it.
  */
 final class IntervalNodes {
     private static final int GROUP_ENTRY_COUNT = 16;

@@ -82,15 +82,24 @@ record OverlapJoin<T, U, R>(
                                         IntervalNodes.getMinStart(leaf.node),
                                         IntervalNodes.getMaxEnd(leaf.node),
                                         IntervalNodes.copyKeyRow(leaf.node)));
-        Dataset<byte[]> tree =
+        Class<K> keyType = right.key.keyType();
+        // Every worker loads these nodes, so they hold the key instead of a whole row.
+        KeyedDataset<K, byte[]> tree =
                 keyByRow(bounds, Bounds::firstRow, right)
-                        .groupByKey(byte[].class, (_, items, output) -> buildTree(items, output));
+                        .<byte[]>groupByKey(
+                                byte[].class,
+                                (key, items, output) ->
+                                        buildTree(
+                                                EmbeddedRecords.encodeUnpadded(keyType, key),
+                                                items,
+                                                output))
+                        .keyBy(
+                                keyType,
+                                node ->
+                                        EmbeddedRecords.decodeRecord(
+                                                keyType, IntervalNodes.copyKeyRow(node), 0));
         GraphDataset<Candidate> candidates =
-                addLookup(
-                                left,
-                                keyByRow(tree, IntervalNodes::copyKeyRow, right),
-                                Probe.class,
-                                this::emitProbes)
+                addLookup(left, tree, Probe.class, this::emitProbes)
                         .keyByLong(Probe::leafIndex)
                         .join(leaves.keyByLong(Leaf::index), Candidate.class, Candidate::new);
         candidates.node.hasInternalKeys =
@@ -177,10 +186,11 @@ record OverlapJoin<T, U, R>(
         IntervalNodes.cutLeaves(rows, rightSide, Codecs.getCodec(rightSide.type), output);
     }
 
-    private static void buildTree(Iterable<Bounds> leaves, Emitter<byte[]> output) {
+    private static void buildTree(
+            byte[] encodedKey, Iterable<Bounds> leaves, Emitter<byte[]> output) {
         IntervalNodes.TreeBuilder builder = new IntervalNodes.TreeBuilder(output);
         leaves.forEach(
-                leaf -> builder.addLeaf(leaf.minStart, leaf.maxEnd, leaf.leafIndex, leaf.firstRow));
+                leaf -> builder.addLeaf(leaf.minStart, leaf.maxEnd, leaf.leafIndex, encodedKey));
         builder.finishTree();
     }
 

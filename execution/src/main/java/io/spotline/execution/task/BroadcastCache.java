@@ -37,8 +37,14 @@ public final class BroadcastCache {
      * Returns the table that {@code definition} derives from the output of {@code stageIndex}. One
      * caller builds it while the others wait; if that caller fails, the next one builds it.
      */
-    @SuppressWarnings("unchecked")
     public <T> T getTable(int stageIndex, Object definition, Supplier<T> buildTable) {
+        return getTable(stageIndex, definition, buildTable, buildTable);
+    }
+
+    /** Calls {@code rebuildTable} instead if the table has been evicted. */
+    @SuppressWarnings("unchecked")
+    public <T> T getTable(
+            int stageIndex, Object definition, Supplier<T> buildTable, Supplier<T> rebuildTable) {
         Slot slot = slots.computeIfAbsent(new TableKey(stageIndex, definition), _ -> new Slot());
         slot.lock.lock();
         try {
@@ -48,9 +54,10 @@ public final class BroadcastCache {
                     releasable.releaseResources();
                 }
             }
-            if (slot.table == null
-                    || (slot.table instanceof Releasable table && table.isReleased())) {
+            if (slot.table == null) {
                 slot.table = buildTable.get();
+            } else if (slot.table instanceof Releasable table && table.isReleased()) {
+                slot.table = rebuildTable.get();
             }
             return (T) slot.table;
         } finally {

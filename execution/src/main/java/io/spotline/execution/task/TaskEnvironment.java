@@ -33,6 +33,9 @@ public interface TaskEnvironment extends SourceEnvironment {
         return null;
     }
 
+    /** Returns the instance that all tasks of the process share. */
+    TableBudget getTableBudget();
+
     /** Returns a directory for spill files, which the worker deletes after the attempt. */
     Path getScratchDirectory() throws IOException;
 

@@ -6,16 +6,23 @@ import static io.spotline.execution.TestJobs.runJob;
 import static io.spotline.execution.operator.OperatorFixtures.createNumbers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.api.Dataset;
 import io.spotline.api.Job;
 import io.spotline.api.KeyedDataset;
+import io.spotline.api.Pipeline;
 import io.spotline.execution.TestJobs.Result;
+import io.spotline.execution.local.LocalRunner.Options;
+import io.spotline.format.partition.Compression;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Operators bound the heap that large or unevenly sized records occupy. */
 class HeapLimitsTest {
+    private static final Options ONE_SLOT = new Options(1, 10 << 20, Compression.NONE);
+
     record Words(long key, List<String> words) {}
 
     record Blob(long id, byte[] bytes) {}
@@ -47,6 +54,88 @@ class HeapLimitsTest {
                                 .writeTsv("isOnHeap");
 
         assertThat(runJob(job, TINY_BUDGET).getLines("isOnHeap")).containsExactly("false");
+    }
+
+    @Test
+    void mapsTheTablesOfAStageThatExceedTheWorkersBudgetTogether() throws Exception {
+        Job job =
+                pipeline -> {
+                    Dataset<String> locations = pipeline.range(1).map(String.class, _ -> "");
+                    for (int index = 0; index < 4; index++) {
+                        locations = addLookup(pipeline, locations);
+                    }
+                    locations.writeText("locations", text -> text);
+                };
+
+        assertThat(runJob(job, ONE_SLOT).getLines("locations").getFirst().strip().split(" ", -1))
+                .containsExactlyInAnyOrder("heap", "heap", "disk", "disk");
+    }
+
+    @Test
+    void keepsTheTablesOfConsecutiveStagesOnTheHeap() throws Exception {
+        Job job =
+                pipeline -> {
+                    Dataset<String> locations = pipeline.range(1).map(String.class, _ -> "");
+                    for (int index = 0; index < 4; index++) {
+                        locations = addLookup(pipeline, locations).repartition();
+                    }
+                    locations.writeText("locations", text -> text);
+                };
+
+        assertThat(runJob(job, ONE_SLOT).getLines("locations"))
+                .containsExactly("heap heap heap heap ");
+    }
+
+    /** Appends the location of a table that counts as 0.3 of the budget of {@link #ONE_SLOT}. */
+    @SuppressWarnings({"ReferenceEquality", "IdentityBinaryExpression"})
+    private static Dataset<String> addLookup(Pipeline pipeline, Dataset<String> locations) {
+        return locations.flatMapWithLookup(
+                pipeline.range(150)
+                        .map(Blob.class, id -> new Blob(id, new byte[10_000]))
+                        .keyByLong(Blob::id),
+                String.class,
+                (text, lookup, output) ->
+                        output.emit(
+                                text
+                                        + (lookup.getAll(0L).getFirst()
+                                                        == lookup.getAll(0L).getFirst()
+                                                ? "heap "
+                                                : "disk ")));
+    }
+
+    @Test
+    void splitsTheAccumulatorsOfASharedCombinerThatExceedTheRecordLimit() throws Exception {
+        int recordCount = 20_000;
+        Job job =
+                pipeline -> {
+                    // The samples of the sizes, at every 64th record, miss the large ones.
+                    KeyedDataset<Long, Blob> blobs =
+                            createNumbers(pipeline, recordCount, 1)
+                                    .map(
+                                            Blob.class,
+                                            id ->
+                                                    new Blob(
+                                                            id,
+                                                            new byte[id % 128 == 1 ? 500_000 : 1]))
+                                    .keyByLong(_ -> 0);
+                    blobs.countByKey(Long.class, (_, count) -> count).writeTsv("count");
+                    blobs.topByKey(200, Comparator.comparingInt(blob -> -blob.bytes.length))
+                            .map(Long.class, Blob::id)
+                            .writeTsv("longest");
+                };
+
+        Result result = runJob(job, LARGE_BUDGET);
+
+        assertThat(result.getLines("count")).containsExactly("20000");
+
+        assertThat(result.getLines("longest"))
+                .isEqualTo(
+                        LongStream.range(0, recordCount)
+                                .boxed()
+                                .sorted(Comparator.comparing(id -> id % 128 != 1))
+                                .limit(200)
+                                .map(Object::toString)
+                                .toList());
     }
 
     @Test

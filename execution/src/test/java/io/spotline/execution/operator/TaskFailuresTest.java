@@ -13,6 +13,7 @@ import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.plan.JobLoader;
+import io.spotline.execution.task.TableBudget;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.codec.ByteWriter;
 import io.spotline.format.partition.PartitionFile;
@@ -49,6 +50,11 @@ class TaskFailuresTest {
         @Override
         public InputStream openSource(InputSplit split, long offset) throws IOException {
             throw new IOException("The store is unreachable");
+        }
+
+        @Override
+        public TableBudget getTableBudget() {
+            return new TableBudget(1, getMemoryBudgetBytes());
         }
 
         @Override

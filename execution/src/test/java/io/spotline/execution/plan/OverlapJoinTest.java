@@ -10,18 +10,69 @@ import io.spotline.api.KeyedDataset;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.execution.TaskFailedException;
 import io.spotline.execution.TestJobs;
+import io.spotline.execution.loader.LoadedJob;
+import io.spotline.execution.local.LocalRunner;
 import io.spotline.protocol.message.Failure;
+import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.PartitionInfo;
+import io.spotline.protocol.message.Stage;
+import io.spotline.protocol.message.StageInput;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OverlapJoinTest {
     record Interval(int id, String contig, long start, long end) {}
+
+    record Visit(long userId, String note) {}
+
+    @Test
+    void broadcastsNoRightRecordOfAShuffledJoin(@TempDir Path directory) throws Exception {
+        int visitCount = 2000;
+        Job job =
+                pipeline ->
+                        pipeline.range(10)
+                                .keyByLong(id -> id)
+                                .overlapJoin(
+                                        pipeline.range(visitCount)
+                                                .map(
+                                                        Visit.class,
+                                                        id -> new Visit(id, "x".repeat(500)))
+                                                .keyByLong(Visit::userId),
+                                        _ -> 0,
+                                        _ -> 1,
+                                        _ -> 0,
+                                        _ -> 1,
+                                        Long.class,
+                                        (_, visit) -> visit.userId)
+                                .writeTsv("users");
+
+        List<LocalRunner.StageResult> stages;
+        List<Stage> plans;
+        try (LoadedJob loadedJob = JobLoader.loadJob(job, Map.of())) {
+            plans = loadedJob.getStageGraph().getStagesList();
+            stages = LocalRunner.runJob(loadedJob, TestJobs.LARGE_BUDGET, directory);
+        }
+
+        assertThat(
+                        plans.stream()
+                                .flatMap(plan -> plan.getInputsList().stream())
+                                .filter(input -> input.getKind() == InputKind.INPUT_KIND_BROADCAST)
+                                .map(StageInput::getStageIndex)
+                                .distinct()
+                                .flatMap(index -> stages.get(index).partitions().stream())
+                                .mapToLong(PartitionInfo::getRawBytes)
+                                .sum())
+                .isBetween(1L, 100L * visitCount);
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -5,6 +5,7 @@ import io.spotline.execution.external.DependencyDigester;
 import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.execution.task.OutputStore;
 import io.spotline.execution.task.RangeEnvironment;
+import io.spotline.execution.task.TableBudget;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.format.partition.Compression;
 import io.spotline.format.source.AccessPointStore;
@@ -159,6 +160,11 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public DependencyRecordId storeDependencyRecord(DependencyRecord record) {
         return job.getDependencies().storeRecord(record);
+    }
+
+    @Override
+    public TableBudget getTableBudget() {
+        return services.slots().getTableBudget();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.spotline.worker.job;
 
+import io.spotline.execution.task.TableBudget;
 import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.RunningTask;
 import io.spotline.protocol.message.TaskSpec;
@@ -37,6 +38,7 @@ public final class SlotPool implements AutoCloseable {
 
     private final int slotCount;
     private final long slotMemoryBytes;
+    private final TableBudget tableBudget;
     private final long commandMemoryBytes;
     private final CrashRecord crashRecord;
     private final NavigableSet<Ticket> queue = new TreeSet<>(START_ORDER);
@@ -97,6 +99,7 @@ public final class SlotPool implements AutoCloseable {
         this.slotCount = slotCount;
         this.crashRecord = crashRecord;
         slotMemoryBytes = memoryBudgetBytes / slotCount;
+        tableBudget = new TableBudget(slotCount, slotMemoryBytes);
     }
 
     static boolean isRebuild(TaskSpec spec) {
@@ -109,6 +112,10 @@ public final class SlotPool implements AutoCloseable {
 
     public long getSlotMemoryBytes() {
         return slotMemoryBytes;
+    }
+
+    public TableBudget getTableBudget() {
+        return tableBudget;
     }
 
     /** Queues {@code work}. The lowest priority value runs first, and equal values in order. */
