@@ -143,7 +143,8 @@ public final class FileWorkers {
                             .min(
                                     Comparator.comparing(Worker::isFull)
                                             .thenComparing(other -> other.hasFailed)
-                                            .thenComparing(other -> other.attemptsByOrderId.size()))
+                                            .thenComparingInt(
+                                                    other -> other.attemptsByOrderId.size()))
                             .orElse(null);
             if (worker == null) {
                 return null;
