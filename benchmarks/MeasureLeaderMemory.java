@@ -85,6 +85,11 @@ public final class MeasureLeaderMemory {
         JobReport report = scheduler.createJobReport(JOB_ID, nowMicros).orElseThrow();
         printPhase("report", startNanos);
         startNanos = System.nanoTime();
+        while (taskCount - previousTaskCount < sampleCount / 2 && !isCommitDecided) {
+            runStep();
+        }
+        printPhase("cohort_running", startNanos);
+        startNanos = System.nanoTime();
         while (!isCommitDecided) {
             runStep();
         }

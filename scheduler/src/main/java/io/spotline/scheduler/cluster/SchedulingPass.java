@@ -54,6 +54,7 @@ final class SchedulingPass {
             if (hasEnoughWorkers && !job.isEnding) {
                 components.admitter.admitBranches(job);
             }
+            components.branchUnloader.admitHits(job);
             components.cacher.saveBranches(job);
             if (!PartRebuilder.isRebuilding(job)) {
                 components.progress.proposeRecords(job, components.divisions::promoteRuns);

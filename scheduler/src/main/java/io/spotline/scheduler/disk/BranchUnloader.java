@@ -12,15 +12,21 @@ import io.spotline.scheduler.model.Partition;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * Bounds the partitions that the leader and the workers keep for a job's ended branches, apart from
- * the gathered ones. The oldest branches lose their files and are unloaded, and a rebuild loads
- * only as many as keep the slots busy. See journal/leader-memory.md.
+ * Bounds the partitions that the leader and the workers keep for a job's ended and cached branches.
+ * The oldest branches lose their files and are unloaded, and so do the gathered stages that are
+ * saved and have been read. Rebuilds and hits are loaded only as fast as they are served. See
+ * journal/leader-memory.md.
  */
 public final class BranchUnloader implements JobListener {
     /** Bounds the time of one call. */
     private static final int MAX_VISITED_BRANCH_COUNT = 512;
+
+    /** Hits are loaded until this many restores wait, which is several times those that can run. */
+    private static final int MIN_WAITING_RESTORE_COUNT = 4096;
 
     private final Fleet fleet;
     private final Lineage lineage;
@@ -61,10 +67,86 @@ public final class BranchUnloader implements JobListener {
         }
     }
 
+    /**
+     * Loads the next hits if few restores wait, and lets the tasks that read them demand their
+     * inputs.
+     */
+    public void admitHits(JobRun job) {
+        LoadedBranches loaded = job.branches.loaded;
+        if (!loaded.hasWaitingHit() || countWaitingRestores(job) >= MIN_WAITING_RESTORE_COUNT) {
+            return;
+        }
+        int loadedCount = 0;
+        for (BranchRun hit;
+                loadedCount < MIN_WAITING_RESTORE_COUNT
+                        && (hit = loaded.admitWaitingHit()) != null; ) {
+            for (StageRun standIn : hit.getStages()) {
+                loadedCount +=
+                        standIn.isLoaded() || standIn.isSink() ? 0 : standIn.partitions.size();
+            }
+            lineage.reviewBranch(hit);
+        }
+        job.branches.getScatters().stream()
+                .flatMap(scatter -> scatter.gatherStages.stream())
+                .forEach(stage -> stage.partitions.forEach(lineage::markChanged));
+        lineage.propagateChanges();
+    }
+
+    private static int countWaitingRestores(JobRun job) {
+        return job.restorableStages.stream()
+                .filter(stage -> !stage.isYieldingDisks())
+                .limit(MIN_WAITING_RESTORE_COUNT)
+                .mapToInt(stage -> stage.lineage.restorableIndexes.cardinality())
+                .sum();
+    }
+
     public void unloadBranches(JobRun job) {
+        if (!job.isEnding) {
+            unloadOldestBranches(job);
+        }
+        if (!job.isEnding && job.branches.loaded.exceedsGatheredLimit()) {
+            unloadGatheredStages(job);
+        }
+    }
+
+    private void unloadGatheredStages(JobRun job) {
+        LoadedBranches loaded = job.branches.loaded;
+        Set<StageRun> readStages =
+                job.runningStages.stream()
+                        .filter(stage -> stage.plan.hasGather())
+                        .flatMap(stage -> stage.attempts.stream())
+                        .flatMap(
+                                attempt ->
+                                        attempt
+                                                .task
+                                                .stage
+                                                .inputEdges
+                                                .listProducers(attempt.task)
+                                                .stream())
+                        .collect(Collectors.toSet());
+        for (int remainingCount =
+                        Math.min(MAX_VISITED_BRANCH_COUNT, loaded.getGatheredStageCount());
+                remainingCount > 0 && loaded.exceedsGatheredLimit();
+                remainingCount--) {
+            StageRun stage = loaded.rotateGatheredStages();
+            if (!stage.lineage.hasWideDemand()
+                    && (stage.checkpoint.state == CheckpointState.SAVED || !stage.isRetained())
+                    && stage.isCompleted()
+                    && !isActive(stage)
+                    && !readStages.contains(stage)
+                    && stage.consumers.stream()
+                            .noneMatch(consumer -> consumer.branch != null && isActive(consumer))
+                    && stage.partitions.stream()
+                            .allMatch(partition -> partition.demandCount == 0)) {
+                unloadStage(stage);
+            }
+        }
+    }
+
+    private void unloadOldestBranches(JobRun job) {
         LoadedBranches loaded = job.branches.loaded;
         for (int remainingCount = Math.min(MAX_VISITED_BRANCH_COUNT, loaded.getBranchCount());
-                remainingCount > 0 && loaded.exceedsLimit() && !job.isEnding;
+                remainingCount > 0 && loaded.exceedsLimit();
                 remainingCount--) {
             lineage.propagateChanges();
             BranchRun branch = loaded.rotateBranches();
@@ -138,7 +220,7 @@ public final class BranchUnloader implements JobListener {
         lineage.propagateChanges();
         // The dispatcher and the subscriptions refer to tasks and partitions.
         if (stage.job.runnableStages.contains(stage)
-                || locations.hasSubscription(stage)
+                || !locations.releaseStage(stage)
                 || !stage.partitions.stream().allMatch(Partition::isIdle)) {
             return false;
         }

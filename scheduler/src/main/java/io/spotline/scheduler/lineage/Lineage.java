@@ -59,7 +59,10 @@ public final class Lineage {
         for (StageRun stage : branch.getStages()) {
             if (stage.isLoaded()
                     || (!stage.isExcluded()
-                            && (!stage.isCompleted() || stage.lineage.hasWideDemand()))) {
+                            && (!stage.isCompleted()
+                                    || (stage.lineage.hasWideDemand()
+                                            && !stage.job.branches.loaded.isWaitingStandIn(
+                                                    stage))))) {
                 stage.partitions.forEach(this::markChanged);
             }
         }
@@ -138,7 +141,8 @@ public final class Lineage {
         boolean mustCompute =
                 partition.mustBeComputed()
                         && (stage.branch == null
-                                || stage.job.branches.loaded.requestTasks(stage.branch));
+                                ? !stage.job.branches.loaded.awaitsHit(task)
+                                : stage.job.branches.loaded.requestTasks(stage.branch));
         if (stage.plan.getIsNondeterministic()
                 && partition.isAvailable()
                 && !partition.isIrreplaceable()) {

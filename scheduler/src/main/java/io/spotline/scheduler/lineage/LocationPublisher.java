@@ -53,6 +53,7 @@ public final class LocationPublisher implements JobListener {
 
         final List<Partition> copiedPartitions = new ArrayList<>();
         final Set<GridRow.Cell> changedCells = new LinkedHashSet<>();
+        boolean isReleaseDue;
         long firstCopyMicros;
         long lastDeltaMicros;
         @Nullable LocationUpdate table;
@@ -98,6 +99,7 @@ public final class LocationPublisher implements JobListener {
     public void subscribeToStage(WorkerState worker, StageRun stage) {
         Subscription subscription =
                 subscriptionsByStage.computeIfAbsent(stage, _ -> new Subscription());
+        subscription.isReleaseDue = false;
         if (subscription.subscribers.add(worker)) {
             if (subscription.table == null) {
                 subscription.table = createUpdate(stage, stage.partitions, listCells(stage), true);
@@ -106,8 +108,13 @@ public final class LocationPublisher implements JobListener {
         }
     }
 
-    public boolean hasSubscription(StageRun stage) {
-        return subscriptionsByStage.containsKey(stage);
+    /** Call if no attempt reads {@code stage}. Returns false until its subscription has ended. */
+    public boolean releaseStage(StageRun stage) {
+        Subscription subscription = subscriptionsByStage.get(stage);
+        if (subscription != null) {
+            subscription.isReleaseDue = true;
+        }
+        return subscription == null;
     }
 
     /** Call after the holders of {@code partition} have changed. */
@@ -248,7 +255,8 @@ public final class LocationPublisher implements JobListener {
         releaseBudget = 0;
         for (var entries = subscriptionsByStage.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<StageRun, Subscription> entry = entries.next();
-            if (!entry.getKey().isFrontier() && !entry.getKey().hasActiveReader()) {
+            if (entry.getValue().isReleaseDue
+                    || (!entry.getKey().isFrontier() && !entry.getKey().hasActiveReader())) {
                 StageKey key = createKey(entry.getKey());
                 entry.getValue()
                         .subscribers

@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,16 +43,8 @@ public final class InputEdges {
     /** Empty until the stage is resolved. */
     private List<StageLayouts.InputShape> shapes = List.of();
 
-    /**
-     * @param partitions those of all narrow edges in order, of which each task reads one range
-     * @param startIndexes the index there of each producer task's first partition or run, followed
-     *     by the size
-     */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record NarrowInput(List<Partition> partitions, int[] startIndexes) {}
-
-    /** Null until a task needs it, because it loads the producers. */
-    private @Nullable NarrowInput narrowInput;
+    /** Null until the stage is resolved, and without a narrow edge. */
+    private @Nullable NarrowInputs narrowInputs;
 
     /** The number of tasks for which {@link Task#demandsInputs} holds. */
     private int demandingTaskCount;
@@ -106,7 +97,7 @@ public final class InputEdges {
                 partition.addDemand(-partition.demandCount, changedPartitions);
             }
             narrowEdges.set(narrowEdges.indexOf(standInEdge), edge);
-            clearNarrowPartitions();
+            narrowInputs = new NarrowInputs(narrowEdges);
         }
         edge.addWideDemand(-1, changedPartitions);
         return standInEdge;
@@ -148,6 +139,7 @@ public final class InputEdges {
         shapes = createShapes(edges);
         narrowEdges.addAll(gatheredEdges.values());
         wideEdges.removeIf(edge -> !readsInput(edge.inputIndex));
+        narrowInputs = narrowEdges.isEmpty() ? null : new NarrowInputs(narrowEdges);
         meanTaskBytes =
                 Stream.concat(edges.stream(), gatheredEdges.values().stream())
                                 .filter(edge -> !edge.isSideInput)
@@ -204,50 +196,14 @@ public final class InputEdges {
 
     /** Returns the partitions that {@code task} reads over narrow edges. */
     public List<Partition> findNarrowPartitions(Task task) {
-        if (narrowEdges.isEmpty()) {
-            return List.of();
-        }
-        int taskCount = stage.layout.getTaskCount();
-
-        if (narrowInput == null) {
-            narrowInput = createNarrowInput();
-        }
-        int[] startIndexes = narrowInput.startIndexes;
-        int producerTaskCount = startIndexes.length - 1;
-        return narrowInput.partitions.subList(
-                startIndexes[
-                        StageLayouts.computeBoundary(producerTaskCount, taskCount, task.index)],
-                startIndexes[
-                        StageLayouts.computeBoundary(
-                                producerTaskCount, taskCount, task.index + 1)]);
-    }
-
-    private NarrowInput createNarrowInput() {
-        List<Partition> partitions =
-                narrowEdges.stream().flatMap(edge -> edge.producer.partitions.stream()).toList();
-        return new NarrowInput(
-                partitions,
-                IntStream.rangeClosed(0, partitions.size())
-                        .filter(
-                                index ->
-                                        index == partitions.size()
-                                                || partitions.get(index).startsTask())
-                        .toArray());
-    }
-
-    /** Call when the stage or a producer is unloaded, or a producer is replaced. */
-    void clearNarrowPartitions() {
-        narrowInput = null;
+        return narrowInputs == null ? List.of() : narrowInputs.findPartitions(task);
     }
 
     /** Returns the stages of which {@code task} reads at least one partition. */
     public List<StageRun> listProducers(Task task) {
-        List<StageRun> producers = new ArrayList<>();
-        for (Partition partition : findNarrowPartitions(task)) {
-            if (producers.isEmpty() || producers.getLast() != partition.stage) {
-                producers.add(partition.stage);
-            }
-        }
+        List<StageRun> producers =
+                new ArrayList<>(
+                        narrowInputs == null ? List.of() : narrowInputs.findProducers(task));
         wideEdges.forEach(edge -> producers.add(edge.producer));
         return producers;
     }

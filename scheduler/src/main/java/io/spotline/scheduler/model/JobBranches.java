@@ -119,6 +119,7 @@ public final class JobBranches {
                 }
             }
         }
+        loaded.addHit(hit);
         job.addUsedStageCount(hit.stages.size() - countUnconditionalStages(branchIndex));
         scatter.undecidedCount--;
         advanceIfEnded(scatter);

@@ -7,9 +7,9 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ended branches of one job that have {@linkplain StageRun#isLoaded loaded} stages other than
- * the gathered ones, and those that wait to be loaded for a rebuild. A branch counts with the
- * partitions of all those stages.
+ * What is {@linkplain StageRun#isLoaded loaded} of one job's ended branches, and what waits to be.
+ * A branch counts with the partitions of all its stages other than the gathered ones. Those have
+ * the same limit, and count one by one.
  */
 public final class LoadedBranches {
     /** Rebuilds start at once up to this multiple of the limit. */
@@ -20,6 +20,12 @@ public final class LoadedBranches {
 
     private final SequencedMap<BranchRun, Integer> partitionCountsByBranch = new LinkedHashMap<>();
     private final SequencedSet<BranchRun> waitingBranches = new LinkedHashSet<>();
+    private final SequencedSet<StageRun> gatheredStages = new LinkedHashSet<>();
+
+    /** The hits whose restores have yet to start, in the order of the items. */
+    private final SequencedSet<BranchRun> waitingHits = new LinkedHashSet<>();
+
+    private long gatheredPartitionCount;
     private long maxPartitionCount = Integer.MAX_VALUE;
     private long partitionCount;
 
@@ -30,9 +36,61 @@ public final class LoadedBranches {
     /** Call when {@code stage} has been loaded, and when its branch has ended. */
     void updateStage(StageRun stage) {
         BranchRun branch = stage.branch;
-        if (branch != null && hasEnded(branch) && stage.isLoaded() && !stage.isGathered()) {
-            addBranch(branch);
+        if (branch == null || !hasEnded(branch) || !stage.isLoaded()) {
+            return;
         }
+        if (!stage.isGathered()) {
+            addBranch(branch);
+        } else if (gatheredStages.add(stage)) {
+            gatheredPartitionCount += stage.partitions.size();
+        }
+    }
+
+    /** Call when {@code stage} has been unloaded. */
+    void removeStage(StageRun stage) {
+        if (gatheredStages.remove(stage)) {
+            gatheredPartitionCount -= stage.partitions.size();
+        }
+    }
+
+    void addHit(BranchRun hit) {
+        waitingHits.add(hit);
+    }
+
+    public boolean hasWaitingHit() {
+        return !waitingHits.isEmpty();
+    }
+
+    /** Returns the next hit whose restores are to start, if any. */
+    public @Nullable BranchRun admitWaitingHit() {
+        return waitingHits.isEmpty() ? null : waitingHits.removeFirst();
+    }
+
+    /** Returns whether {@code stage} is a stand-in that no demand may load yet. */
+    public boolean isWaitingStandIn(StageRun stage) {
+        return !stage.isLoaded() && waitingHits.contains(stage.branch);
+    }
+
+    /** Returns whether {@code task} reads a stand-in that no demand may load yet. */
+    public boolean awaitsHit(Task task) {
+        return !waitingHits.isEmpty()
+                && task.stage.plan.hasGather()
+                && task.stage.inputEdges.listProducers(task).stream()
+                        .anyMatch(this::isWaitingStandIn);
+    }
+
+    public boolean exceedsGatheredLimit() {
+        return gatheredPartitionCount > maxPartitionCount;
+    }
+
+    public int getGatheredStageCount() {
+        return gatheredStages.size();
+    }
+
+    /** Returns the oldest gathered stage, and makes it the newest. There must be one. */
+    public StageRun rotateGatheredStages() {
+        gatheredStages.addLast(gatheredStages.getFirst());
+        return gatheredStages.getLast();
     }
 
     private static boolean hasEnded(BranchRun branch) {

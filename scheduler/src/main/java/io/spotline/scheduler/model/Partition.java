@@ -219,11 +219,6 @@ public sealed class Partition permits Piece {
         return index < record.getVersionDigestsCount() ? record.getVersionDigests(index) : 0;
     }
 
-    /** Returns false for a run that follows another one of its task. */
-    boolean startsTask() {
-        return index == 0 || stage.partitions.get(index - 1).task.index != task.index;
-    }
-
     void renumber(int newIndex) {
         index = newIndex;
     }

@@ -54,6 +54,11 @@ public final class StageLoader {
         return firstIndexesByTask;
     }
 
+    /** Loads only a stage that has runs. */
+    int findFirstPartitionIndex(int taskIndex) {
+        return hasRuns ? Objects.requireNonNull(getFirstIndexesByTask())[taskIndex] : taskIndex;
+    }
+
     /** Returns the record of a branch's completed stage. */
     public StageCompleted readCompletion() {
         return PackedCompletions.unpackRecord(Objects.requireNonNull(completion));
@@ -183,9 +188,9 @@ public final class StageLoader {
         }
         stage.partitions.forEach(Partition::markUnloaded);
         stage.trimAttempts();
-        stage.inputEdges.clearNarrowPartitions();
-        stage.outputEdges.forEach(edge -> edge.consumer.inputEdges.clearNarrowPartitions());
+
         keepOnlyRecord(record);
+        stage.job.branches.loaded.removeStage(stage);
     }
 
     private void keepOnlyRecord(StageCompleted record) {

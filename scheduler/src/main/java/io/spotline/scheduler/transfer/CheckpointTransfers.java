@@ -161,12 +161,10 @@ public final class CheckpointTransfers implements JobListener {
         if (stage.checkpoint.state != CheckpointState.RELEASED) {
             suspendCheckpoint(stage);
             stage.checkpoint.state = CheckpointState.SAVED;
-            // The demand for a gathered stage needs its partitions anyway.
-            boolean needsPartitions = stage.isLoaded() || stage.isGathered();
-            if (!needsPartitions) {
+            if (!stage.isLoaded()) {
                 stage.loader.adoptObjectIds(objectIds);
             }
-            for (Partition partition : needsPartitions ? stage.partitions : List.<Partition>of()) {
+            for (Partition partition : stage.getLoadedPartitions()) {
                 partition.recordObject(objectIds.get(partition.index));
                 lineage.markChanged(partition);
                 // Promise: progress never rolls back past a saved checkpoint.

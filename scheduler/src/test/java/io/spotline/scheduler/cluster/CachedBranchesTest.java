@@ -27,6 +27,7 @@ import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.SchedulerCommand.DiscardEntry;
 import io.spotline.scheduler.SchedulerCommand.SaveEntry;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
+import io.spotline.scheduler.model.StageRun;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -58,6 +59,7 @@ class CachedBranchesTest {
     private IntPredicate isDamaged = _ -> false;
     private long branchDigest = 1;
     private int callCoreCount = 1;
+    private int cohortTaskCount;
 
     @BeforeEach
     void saveAllBranches() {
@@ -92,6 +94,7 @@ class CachedBranchesTest {
                             .getStagesBuilder(CALL_INDEX)
                             .getCommandResourcesBuilder()
                             .setCoreCount(callCoreCount);
+                    graph.getStagesBuilder(COHORT_INDEX).setFixedTaskCount(cohortTaskCount);
                 };
         cluster.submitChain(1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
     }
@@ -233,6 +236,34 @@ class CachedBranchesTest {
         assertThat(report.getBranchCounts()).isEqualTo(counts);
         assertThat(report.getStages(1).getBranchCounts()).isEqualTo(counts);
         assertThat(report.getStages(1).getTaskCount()).isEqualTo(2);
+    }
+
+    @Test
+    void loadsNoStandInWhenItAdoptsTheHits() {
+        submitJob();
+        runUntil(this::isCohortLeased);
+
+        assertThat(cluster.replayJob(List.of()).stages.stream())
+                .filteredOn(stage -> stage.index >= STAGE_COUNT)
+                .hasSize(2 * (BRANCH_COUNT - 1))
+                .noneMatch(StageRun::isLoaded);
+    }
+
+    @Test
+    void deletesTheHitsThatTheCohortHasReadBeyondTheLimit() {
+        cohortTaskCount = BRANCH_COUNT;
+        cluster.maxLoadedPartitionCount = 0;
+        cluster.replaceLeader();
+        submitJob();
+        runUntil(() -> cluster.createReport().getStages(COHORT_INDEX).getFinishedTaskCount() == 4);
+
+        cluster.advanceTime(100_000);
+
+        assertThat(cluster.deletedKeys)
+                .filteredOn(key -> key.getStageIndex() >= STAGE_COUNT)
+                .hasSizeBetween(3, 4);
+        runUntil(cluster::isCommitDecided);
+        assertThat(computedIndexes).hasSize(1);
     }
 
     private void saveBranchesWithDependencies() {
@@ -399,6 +430,7 @@ class CachedBranchesTest {
         Set<Integer> damagedIndexes = new HashSet<>();
         isDamaged = damagedIndexes::contains;
         if (seed >= 100) {
+            cohortTaskCount = 1 + seed % BRANCH_COUNT;
             cluster.maxLoadedPartitionCount = 0;
             cluster.replaceLeader();
         }

@@ -44,6 +44,7 @@ import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.SchedulerEvent;
+import io.spotline.scheduler.model.JobRun;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,6 +54,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -137,6 +139,20 @@ final class ScriptedCluster {
             scheduler.handleEvent(nowMicros, new SchedulerEvent.RecordCommitted(record));
         }
         advanceTime(0);
+    }
+
+    /** Returns the job as a new leader has it before its first scheduling pass. */
+    JobRun replayJob(List<Registration> registrations) {
+        SchedulerConfig config =
+                new SchedulerConfig(leaderEpoch + 1, 1, GRACE_MICROS, 10_000, 1_000_000);
+        SchedulerComponents components = new SchedulerComponents(config);
+        ClusterRecorder recorder = new ClusterRecorder(components, config);
+        Takeover takeover = new Takeover(components, config, recorder);
+        records.forEach(new RecordApplier(components, takeover, recorder)::applyRecord);
+        takeover.startLeading();
+        registrations.forEach(takeover::registerWorker);
+        takeover.endGraceIfOver(10 * GRACE_MICROS);
+        return Objects.requireNonNull(components.jobsById.get(JOB_ID));
     }
 
     void advanceTime(long micros) {

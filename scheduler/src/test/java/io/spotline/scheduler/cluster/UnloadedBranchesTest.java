@@ -9,7 +9,6 @@ import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StageReport;
 import io.spotline.protocol.message.TransferKind;
 import io.spotline.scheduler.PolicyKind;
-import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import io.spotline.scheduler.model.StageRun;
 import java.util.Comparator;
@@ -84,17 +83,9 @@ class UnloadedBranchesTest {
 
     @Test
     void loadsOnlyTheGatheredStagesInATakeover() {
-        SchedulerConfig config = new SchedulerConfig(9, 1, 1_000_000, 10_000, 1_000_000);
-        SchedulerComponents components = new SchedulerComponents(config);
-        ClusterRecorder recorder = new ClusterRecorder(components, config);
-        Takeover takeover = new Takeover(components, config, recorder);
+        Registration registration = createRegistrationWithGatheredFiles().build();
 
-        cluster.records.forEach(new RecordApplier(components, takeover, recorder)::applyRecord);
-        takeover.registerWorker(createRegistrationWithGatheredFiles().build());
-        takeover.endGraceIfOver(10_000_000);
-
-        assertThat(takeover.isAwaitingWorkers()).isFalse();
-        assertThat(components.jobsById.values().stream().flatMap(job -> job.stages.stream()))
+        assertThat(cluster.replayJob(List.of(registration)).stages.stream())
                 .filteredOn(stage -> stage.branch != null && stage.isLoaded())
                 .hasSize(BRANCH_COUNT)
                 .allMatch(StageRun::isGathered);
