@@ -36,7 +36,9 @@ public final class StageDeferral {
     /** For each deferred stage, the stage that writes the large output. */
     private final Map<StageRun, StageRun> writersByStage = new HashMap<>();
 
-    private long lastBusyMicros;
+    /** Negative until this leader has observed the load. */
+    private long lastBusyMicros = -1;
+
     private int slotCount;
     private boolean isFleetIdle;
 
@@ -78,7 +80,8 @@ public final class StageDeferral {
         for (StageRun stage : writersByStage.keySet()) {
             load -= stage.demand.coreCount() * stage.attempts.size();
         }
-        if (2 * load > slotCount) {
+        // A new leader has no evidence that the fleet was idle before its first pass.
+        if (2 * load > slotCount || lastBusyMicros < 0) {
             lastBusyMicros = nowMicros;
         }
         isFleetIdle =

@@ -92,6 +92,22 @@ class StageDeferralTest {
     }
 
     @Test
+    void measuresTheIdleTimeFromTheStartOfANewLeader() {
+        sideTaskCount = 2 * WORKER_COUNT;
+        startJob(4, RunBoundaries.RUN_BOUNDARIES_NONE);
+        cluster.replaceLeader();
+        // The chain uses only half of these slots, so the new leader never sees a busy fleet.
+        cluster.addWorker(WORKER_COUNT + 1, 2 * WORKER_COUNT);
+        cluster.advanceTime(2 * ScriptedCluster.GRACE_MICROS);
+        listLeases(0).forEach(lease -> cluster.finishTask(lease, 1));
+        assertThat(listLeases(1)).hasSize(WORKER_COUNT);
+        assertThat(listLeases(4)).isEmpty();
+
+        cluster.advanceTime(43 * SECOND_MICROS);
+        assertThat(listLeases(4)).isNotEmpty();
+    }
+
+    @Test
     void defersNoNarrowStage() {
         sideTaskCount = 1;
         startJob(4, RunBoundaries.RUN_BOUNDARIES_NONE);
