@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -154,18 +155,22 @@ public final class TaskDispatcher implements JobListener {
                     // In a stage's last wave, a task that is queued on one worker would miss a slot
                     // that frees up earlier on another. But no slot frees up while another job
                     // keeps the queues full.
-                    boolean allowsQueueing =
+                    boolean hasOtherWork =
                             isContended
                                     || job.branches.getPendingCount() > 0
-                                    || runnableCount
-                                                    + current.lineage.scanWaitingIndexes
-                                                            .cardinality()
-                                            > fleet.getSlotCount() / 2
                                     || current.isCompleted();
-                    WorkerState worker =
-                            current.demand.isHeavy()
-                                    ? chooseHeavyWorker(current, allowsQueueing)
-                                    : chooseWorker(current, allowsQueueing);
+                    boolean isLastWave =
+                            runnableCount + current.lineage.scanWaitingIndexes.cardinality()
+                                    <= fleet.getSlotCount() / 2;
+                    boolean allowsQueueing = hasOtherWork || !isLastWave;
+                    WorkerState worker;
+                    if (current.demand.isHeavy()) {
+                        worker = chooseHeavyWorker(current, allowsQueueing);
+                    } else if (current.sourceBytes > 0 && !hasOtherWork) {
+                        worker = chooseSourceWorker(current, isLastWave);
+                    } else {
+                        worker = chooseWorker(current, allowsQueueing, _ -> true);
+                    }
                     // Other tasks can use the slots that are left beside heavy ones or uploads.
                     if (worker == null
                             && !current.demand.isHeavy()
@@ -348,16 +353,36 @@ public final class TaskDispatcher implements JobListener {
         }
     }
 
+    private @Nullable WorkerState chooseSourceWorker(StageRun stage, boolean isLastWave) {
+        return chooseWorker(
+                stage,
+                /* allowsQueueing= */ true,
+                worker ->
+                        worker.load < worker.slotCount
+                                || SourceQueueRule.acceptsQueuedTask(
+                                        worker,
+                                        stage,
+                                        fleet.getSlotCount(),
+                                        isLastWave,
+                                        outbox.getNowMicros()));
+    }
+
     /** With {@code allowsQueueing}, a worker gets tasks beyond its slots, to fetch ahead. */
-    private @Nullable WorkerState chooseWorker(StageRun stage, boolean allowsQueueing) {
+    private @Nullable WorkerState chooseWorker(
+            StageRun stage, boolean allowsQueueing, Predicate<WorkerState> isSuitable) {
         WorkerState choice = null;
         int skipCount = 0;
         for (WorkerState worker : fleet.getWorkersByLoad()) {
             if (!leases.acceptsStage(worker, stage)) {
                 continue;
             }
-            if (worker.load >= getCapacity(worker, allowsQueueing)
-                    || skipCount++ == MAX_FULL_WORKER_SKIPS) {
+            if (worker.load >= getCapacity(worker, allowsQueueing)) {
+                break;
+            }
+            if (!isSuitable.test(worker)) {
+                continue;
+            }
+            if (skipCount++ == MAX_FULL_WORKER_SKIPS) {
                 break;
             }
             if (choice == null || worker.storedBytes < choice.storedBytes) {

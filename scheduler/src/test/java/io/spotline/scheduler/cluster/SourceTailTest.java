@@ -22,9 +22,6 @@ class SourceTailTest {
         cluster.advanceTime(30_000_000);
         cluster.submitChain(2, 120, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
         cluster.advanceTime(10_000_000);
-        List<Lease> lastLeases =
-                cluster.leases.stream().filter(lease -> lease.workerId() == 1).toList();
-        assertThat(lastLeases).hasSize(2);
         while (cluster.leases.size() > 2) {
             cluster.finishTask(
                     cluster.leases.stream()
@@ -33,6 +30,9 @@ class SourceTailTest {
                             .orElseThrow(),
                     1);
         }
+        List<Lease> lastLeases =
+                cluster.leases.stream().filter(lease -> lease.workerId() == 1).toList();
+        assertThat(lastLeases).hasSize(2);
         return lastLeases;
     }
 
@@ -49,6 +49,7 @@ class SourceTailTest {
         int runningIndex = leases.getFirst().task().getKey().getPartitionIndex();
         int queuedIndex = leases.getLast().task().getKey().getPartitionIndex();
 
+        cluster.advanceTime(TASK_MICROS);
         cluster.startTask(leases.getFirst());
 
         assertThat(listLeasedTasksAfter(300_000)).containsExactly(runningIndex, queuedIndex);
