@@ -135,6 +135,11 @@ abstract class RoutingObjectStore implements ObjectStore {
     }
 
     @Override
+    public void deleteNoncurrentVersions(String uri) throws IOException {
+        selectStore(uri).deleteNoncurrentVersions(uri);
+    }
+
+    @Override
     public void deleteVersion(ObjectInfo object) throws IOException {
         selectStore(object.uri()).deleteVersion(object);
     }

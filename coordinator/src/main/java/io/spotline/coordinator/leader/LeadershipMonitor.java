@@ -80,6 +80,7 @@ public final class LeadershipMonitor {
             leader.start();
             leader.startTask(() -> InputHasher.runHashing(leader.getState(), context));
             leader.startTask(() -> supervisor.runLeaseRenewals(member.getGroup()));
+            leader.startVirtualTask(() -> supervisor.runLeaseCleanup(member.getGroup()));
             PlanningService plannings =
                     new PlanningService(leader, context, workerEndpoint.getPlanningWorkers());
             leader.startVirtualTask(plannings::runExpiry);

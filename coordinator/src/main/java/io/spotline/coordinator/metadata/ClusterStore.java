@@ -202,6 +202,11 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
+    public void deleteNoncurrentVersions(String uri) throws IOException {
+        store.deleteNoncurrentVersions(uri);
+    }
+
+    @Override
     public void deleteVersion(ObjectInfo object) throws IOException {
         store.deleteVersion(object);
     }

@@ -6,6 +6,7 @@ import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.protocol.message.GroupDescriptor;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
+import io.spotline.storage.object.StoreUnavailableException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
@@ -27,6 +28,7 @@ public final class LeaderLease {
     private static final int READ_INTERVAL = 2;
     private static final int RENEWAL_INTERVAL = 10;
     private static final int DURATION = 40;
+    private static final int CLEANUP_INTERVAL = 100;
 
     private final ObjectStore store;
     private final StoreLayout layout;
@@ -55,6 +57,30 @@ public final class LeaderLease {
     void renewLease(GroupDescriptor group) throws IOException {
         String content = UUID.randomUUID() + " " + layout.storeUri();
         store.putBytes(layout.getLeaseUri(group.getGroupEpoch()), content.getBytes(UTF_8));
+    }
+
+    /**
+     * Deletes the versions that renewals leave in a versioned bucket, until the thread is
+     * interrupted.
+     */
+    void runCleanup(GroupDescriptor group) throws InterruptedException {
+        String uri = layout.getLeaseUri(group.getGroupEpoch());
+        for (boolean hasWarned = false; ; ) {
+            Thread.sleep(Duration.ofNanos(CLEANUP_INTERVAL * electionTimeoutNanos));
+            try {
+                store.deleteNoncurrentVersions(uri);
+            } catch (IOException e) {
+                if (!hasWarned
+                        && !(e instanceof StoreUnavailableException)
+                        && !Thread.currentThread().isInterrupted()) {
+                    hasWarned = true;
+                    LOG.warn(
+                            "cannot delete the old versions of {}; allow s3:ListBucketVersions and s3:DeleteObjectVersion, or let a lifecycle rule expire them: {}",
+                            uri,
+                            e.getMessage());
+                }
+            }
+        }
     }
 
     /** Call repeatedly. Time in which the leader may have lacked the store too does not count. */

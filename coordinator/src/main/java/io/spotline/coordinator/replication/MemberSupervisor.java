@@ -132,6 +132,11 @@ public final class MemberSupervisor {
         }
     }
 
+    /** Runs on another thread of the tenure, so that it delays no renewal. */
+    public void runLeaseCleanup(GroupDescriptor group) throws InterruptedException {
+        lease.runCleanup(group);
+    }
+
     /** Makes the supervisor look for a newer group although this member has a leader. */
     public void reportFencing() {
         isFenceSuspected = true;

@@ -235,6 +235,12 @@ public interface ObjectStore extends AutoCloseable {
     void deleteVersion(ObjectInfo object) throws IOException;
 
     /**
+     * In a versioned bucket, deletes up to 1,000 of the versions that writes of the object have
+     * replaced.
+     */
+    default void deleteNoncurrentVersions(String uri) throws IOException {}
+
+    /**
      * Deletes all objects and unfinished uploads under {@code directoryUri}. A trailing slash is
      * implied: {@code s3://b/1} does not cover {@code s3://b/10}. Not atomic.
      */

@@ -126,6 +126,31 @@ final class S3Deleter {
         }
     }
 
+    /** Lists one page, in which the versions of {@code uri} precede those of longer keys. */
+    void deleteNoncurrentVersions(String uri) throws IOException {
+        String bucket = StorageUris.getBucket(uri);
+        String key = StorageUris.getKey(uri);
+        if (versionedBuckets.contains(bucket)) {
+            ListObjectVersionsResponse page =
+                    requests.sendWithRetries(
+                            uri,
+                            _ ->
+                                    client.listObjectVersions(
+                                            request ->
+                                                    request.bucket(bucket)
+                                                            .prefix(key)
+                                                            .encodingType(EncodingType.URL)));
+            deleteIdentifiers(
+                    uri,
+                    page.versions().stream()
+                            .filter(
+                                    version ->
+                                            version.key().equals(key)
+                                                    && Boolean.FALSE.equals(version.isLatest()))
+                            .map(version -> identifyVersion(key, version.versionId())));
+        }
+    }
+
     private static ObjectIdentifier identifyVersion(String key, @Nullable String versionId) {
         return ObjectIdentifier.builder().key(key).versionId(versionId).build();
     }

@@ -353,6 +353,11 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
+    public void deleteNoncurrentVersions(String uri) throws IOException {
+        deleter.deleteNoncurrentVersions(uri);
+    }
+
+    @Override
     public void deleteVersion(ObjectInfo object) throws IOException {
         // Some S3-compatible servers ignore If-Match on DELETE.
         if (!isCurrentVersion(object)) {

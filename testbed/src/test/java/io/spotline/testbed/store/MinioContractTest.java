@@ -46,6 +46,18 @@ class MinioContractTest extends ObjectStoreContract {
                     .containsExactly("job2", "x/10");
             assertThat(listing.deleteMarkers()).isEmpty();
 
+            for (int length = 1; length <= 3; length++) {
+                store.putBytes("s3://versioned/lease", new byte[length]);
+                store.putBytes("s3://versioned/lease2", new byte[length]);
+            }
+            store.deleteNoncurrentVersions("s3://versioned/lease");
+            assertThat(
+                            client.listObjectVersions(
+                                            request -> request.bucket("versioned").prefix("lease"))
+                                    .versions())
+                    .extracting(ObjectVersion::size)
+                    .containsExactly(3L, 3L, 2L, 1L);
+
             store.putBytes("s3://versioned/deleted/rows/part", new byte[1]);
             client.deleteObject(request -> request.bucket("versioned").key("deleted/rows/part"));
             assertThat(new OutputPublisher(store).isOutputPresent("s3://versioned/deleted"))
