@@ -20,7 +20,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A file operation on a blocked mount keeps the carrier of a virtual thread, so one such operation
@@ -68,7 +67,6 @@ class BlockedStoreTest extends SingleMemberFixture {
     }
 
     @Test
-    @ExpectedToFail("A probe that blocks on the old mount never releases its permit.")
     void probesAReplacedMountWhileEarlierProbesBlock() throws Exception {
         int statusCode =
                 callWithBlockedProbes(
@@ -78,6 +76,30 @@ class BlockedStoreTest extends SingleMemberFixture {
                         });
 
         assertThat(statusCode).isEqualTo(200);
+    }
+
+    @Test
+    void logsDecisionsAfterAMountIsReplacedWithoutEndingItsCalls() throws Exception {
+        String jobId = group.submitJob("output");
+        CompletableFuture<Boolean> testEnd = new CompletableFuture<>();
+        AtomicInteger blockedProbeCount = new AtomicInteger();
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            waitUntil("both tasks are leased", () -> worker.tasks.size() == 2);
+            group.store.callListener =
+                    _ -> {
+                        blockedProbeCount.addAndGet(isCalledBy("StoreProbe") ? 1 : 0);
+                        if (isCalledBy("DecisionWriter")) {
+                            testEnd.join();
+                        }
+                    };
+            worker.completeTasks(2);
+            waitUntil("all probes block", () -> blockedProbeCount.get() >= 16);
+            group.store.callListener = _ -> {};
+
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        } finally {
+            testEnd.complete(true);
+        }
     }
 
     @Test

@@ -26,7 +26,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -38,9 +37,8 @@ import org.apache.ratis.protocol.RaftPeer;
  */
 public final class GroupRegistry {
     // The leader repeats its request, and each probe keeps a thread while the mount blocks.
-    private static final int MAX_CONCURRENT_PROBE_COUNT = 16;
 
-    private final Semaphore probePermits = new Semaphore(MAX_CONCURRENT_PROBE_COUNT);
+    private final ProbePermits probePermits = new ProbePermits(System::nanoTime);
     private final ClusterStore store;
     private final StoreLayout layout;
     private final DecisionLog decisionLog;
@@ -158,13 +156,11 @@ public final class GroupRegistry {
 
     /** Throws unless this coordinator can read from and write to its cluster's store. */
     public void probeStore() throws IOException {
-        if (!store.hasIdentity() || !probePermits.tryAcquire()) {
-            throw new StoreUnavailableException(layout.storeUri(), null);
-        }
-        try {
+        try (ProbePermits.Permit permit = probePermits.tryAcquirePermit()) {
+            if (permit == null || !store.hasIdentity()) {
+                throw new StoreUnavailableException(layout.storeUri(), null);
+            }
             store.putIfAbsent(layout.getProbeUri(), createClaimToken());
-        } finally {
-            probePermits.release();
         }
     }
 

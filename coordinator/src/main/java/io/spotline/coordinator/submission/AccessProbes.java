@@ -10,16 +10,19 @@ import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreAccessDeniedException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Finds at submission that S3 denies a job its data, before any machine is bought for it. */
+/** Finds at submission that a job is denied its data, before any machine is bought for it. */
 public final class AccessProbes {
     private AccessProbes() {}
 
     /** {@code submission} has its pinned inputs. */
     public static void checkAccess(ObjectStore store, JobSubmitted submission) throws IOException {
         checkInputs(store, submission.getGraph());
+        checkLocalInputs(submission.getGraph());
         checkOutput(store, submission.getDefinition().getOutputUri());
     }
 
@@ -39,6 +42,21 @@ public final class AccessProbes {
                 throw ErrorCode.ACCESS_DENIED.createException(
                         "an input cannot be read: %s. It needs s3:GetObject and, if it is encrypted, kms:Decrypt"
                                 .formatted(exception.getMessage()));
+            }
+        }
+    }
+
+    /** Each local file has permissions of its own. A task reports one that is absent. */
+    private static void checkLocalInputs(StageGraph graph) throws IOException {
+        for (String uri :
+                GraphSources.streamFiles(graph).map(InputSplit::getUri).distinct().toList()) {
+            if (!uri.isEmpty() && !StorageUris.isS3Uri(uri)) {
+                Path file = StorageUris.getPath(uri);
+                if (!Files.isReadable(file) && Files.exists(file)) {
+                    throw ErrorCode.ACCESS_DENIED.createException(
+                            "input %s cannot be read: permission is denied to the cluster's user %s"
+                                    .formatted(uri, System.getProperty("user.name")));
+                }
             }
         }
     }

@@ -14,6 +14,7 @@ import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.protocol.message.TenureStart;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -247,6 +248,10 @@ public final class DecisionWriter implements RecordFeed.DecisionFlusher {
     @Override
     public long getLoggedSequence() {
         return loggedSequence;
+    }
+
+    boolean usesDirectoryStore() {
+        return !StorageUris.isS3Uri(context.layout().storeUri());
     }
 
     /** Returns whether the writer is retrying a failed request. */

@@ -56,7 +56,7 @@ public final class ScanAdvancer {
             if (!attempt.task.awaitsScan()) {
                 attempts.getScanWaitingAttempts().remove(attempt);
                 sendProgress(attempt, ScanProgress.newBuilder());
-            } else if (!attempt.hasStarted
+            } else if (!attempt.hasHeldSlot()
                     && getTask(attempt.task.stage, attempt.task.index - 1).attempts.isEmpty()) {
                 attempts.cancelAttempt(attempt);
             }

@@ -11,6 +11,7 @@ import io.spotline.scheduler.model.ProgressClock;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.WorkerFailures;
 import io.spotline.scheduler.model.WorkerState;
+import io.spotline.scheduler.progress.PartRebuilder;
 import java.time.Duration;
 
 /** Decides whether a job is stalled, and why. */
@@ -65,11 +66,17 @@ public final class StallDetector {
                 : job.progressClock.getFailureCount() == 0) {
             job.progressClock.recordProgress(nowMicros);
         }
-        if (!reason.isEmpty() || job.completionMicros.size() == job.usedStageCount) {
+        if (!reason.isEmpty() || isCommitting(job)) {
             return reason;
         }
         reason = describeFailingWorkers(job);
         return applyHysteresis(job, reason.isEmpty() ? describeIdleness(job) : reason);
+    }
+
+    /** The publisher reports the stalls of a commit. */
+    private static boolean isCommitting(JobRun job) {
+        return job.completionMicros.size() == job.usedStageCount
+                && !PartRebuilder.isRebuilding(job);
     }
 
     /** Failures leave a job stalled while new attempts are too young to show that they succeed. */
@@ -118,11 +125,10 @@ public final class StallDetector {
         boolean isScanning = !attempt.hasStarted && attempt.activityMicros > 0;
         boolean isReadingSource =
                 stage.plan.hasSource() && (!attempt.hasFetchedInputs || isScanning);
-        // An adopted attempt counts as started even while it waits for a slot.
-        boolean hasHeldSlot = attempt.hasStarted && attempt.slotEndMicros > attempt.startMicros;
         long ageMicros = outbox.getNowMicros() - attempt.progressMicros;
         boolean mayRepeatRequest = stage.job.progressClock.hasStoreFailure();
-        return (attempt.isUploading() || (!attempt.isBlocked && (hasHeldSlot || isReadingSource)))
+        return (attempt.isUploading()
+                        || (!attempt.isBlocked && (attempt.hasHeldSlot() || isReadingSource)))
                 && (attempt.task.failures == null || ageMicros >= MIN_RETRY_MICROS)
                 && (!mayRepeatRequest || ageMicros >= MAX_REQUEST_RETRY_MICROS)
                 && !exceedsIdleTimeout(attempt);

@@ -142,6 +142,11 @@ public final class Attempt {
         return isUploading() || (hasStarted && !isBlocked);
     }
 
+    /** Unlike {@link #hasStarted}, false for an adopted attempt that still waits for a slot. */
+    public boolean hasHeldSlot() {
+        return hasStarted && slotEndMicros > startMicros;
+    }
+
     public boolean isPartial() {
         return range.getFirst() != task.range.getFirst() || range.getEnd() != task.range.getEnd();
     }
@@ -173,6 +178,10 @@ public final class Attempt {
 
     public boolean hasDuplicate() {
         return !listDuplicates().isEmpty();
+    }
+
+    public long countEarlierDuplicates() {
+        return listDuplicates().stream().filter(other -> other.id < id).count();
     }
 
     /** Returns the other attempts that start at the same position. */

@@ -162,6 +162,26 @@ class SequentialSplitsTest {
     }
 
     @Test
+    void newLeaderFreesTheSlotsThatWaitForALostScan() {
+        submitJob(SequentialCodec.SEQUENTIAL_CODEC_GZIP, SLOT_COUNT);
+        Lease waiting = findLease(2);
+
+        cluster.replaceLeader();
+        Registration.Builder registration = cluster.createRegistration(1, 1);
+        registration
+                .addTasksBuilder()
+                .setAttemptId(waiting.task().getAttemptId())
+                .setKey(waiting.task().getKey())
+                .setInputsFetched(true);
+        cluster.registerWorker(registration);
+        cluster.advanceTime(2 * ScriptedCluster.GRACE_MICROS);
+
+        assertThat(cluster.messagesByWorkerId.get(1L))
+                .flatMap(message -> message.getCancelledAttemptIdsList())
+                .contains(waiting.task().getAttemptId());
+    }
+
+    @Test
     void newLeaderEndsTheWaitOfAnAdoptedAttempt() {
         submitJob(SequentialCodec.SEQUENTIAL_CODEC_GZIP, SLOT_COUNT);
         List<Lease> adopted = List.of(findLease(1), findLease(0));

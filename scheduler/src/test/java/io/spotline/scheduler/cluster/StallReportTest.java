@@ -46,6 +46,20 @@ class StallReportTest {
     }
 
     @Test
+    void reportsTheFailingRebuildOfAnOutputPart() {
+        cluster.decidesCommits = false;
+        cluster.addWorker(1, 1);
+        cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.finishStagesBefore(2);
+        cluster.rejectCommit("", 0);
+
+        cluster.failEveryLease(
+                ScriptedCluster.createFailure(FailureKind.FAILURE_KIND_STORE, "status 500"), 30);
+
+        assertStalled("status 500");
+    }
+
+    @Test
     void reportsTheWaitForSlotsOfAnotherJobUntilATaskRuns() {
         cluster.addWorker(1, 1);
         cluster.priority = 1;

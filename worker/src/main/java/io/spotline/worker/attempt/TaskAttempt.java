@@ -182,7 +182,11 @@ public final class TaskAttempt
      * Tells the leader if the task has consumed or emitted a record in the last {@code interval}.
      */
     public void checkActivity(Duration interval) {
-        if (computation.pollActivity() || inputs.pollActivity()) {
+        IOException uploadFailure = upload == null ? null : upload.checkProgress(interval);
+        if (uploadFailure != null) {
+            // The report does not wait for the blocked thread, whose outcome is then ignored.
+            failAttempt(TaskFailures.classifyException(uploadFailure));
+        } else if (computation.pollActivity() || inputs.pollActivity()) {
             job.reportEvent(WorkerEvent.newBuilder().setActiveAttemptId(spec.getAttemptId()));
             hangDetector.resetTimeouts();
         } else if (findJobThread() == null || inputs.getSource().isWaitingForS3()) {
