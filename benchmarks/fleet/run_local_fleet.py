@@ -114,7 +114,6 @@ def create_fleet_command(
     defaults = [
         f"job=weighted-nightly,pairs={pair_count}",
         f"rounds=0,wait_us={REFERENCE_WAIT_MICROS * divisor}",
-        "chaos_option=--worker-option=--peer-timeout=10s",
         f"chaos_option=--worker-memory={heap_mb}m",
         # Huge pages would make the untouched parts of each heap resident.
         "chaos_option=--worker-jvm-option=-XX:-UseTransparentHugePages",
