@@ -17,6 +17,7 @@ import io.spotline.worker.concurrent.LoopWatchdog;
 import io.spotline.worker.concurrent.TimeSlices;
 import io.spotline.worker.concurrent.WorkerLoop;
 import io.spotline.worker.disk.DataDirectory;
+import io.spotline.worker.disk.DiskProbe;
 import io.spotline.worker.disk.PartitionAdoption;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.disk.PartitionStore;
@@ -32,6 +33,7 @@ import io.spotline.worker.shuffle.BroadcastRelay;
 import io.spotline.worker.shuffle.ChunkServer;
 import io.spotline.worker.shuffle.ExternalCpuMeter;
 import io.spotline.worker.shuffle.FetchContext;
+import io.spotline.worker.shuffle.LinkProber;
 import io.spotline.worker.shuffle.MemoryPool;
 import io.spotline.worker.shuffle.NetworkMeter;
 import io.spotline.worker.shuffle.PartitionServer;
@@ -83,6 +85,7 @@ public final class Worker implements AutoCloseable {
     private final SlotPool slots;
     private final LeakMonitor leaks;
     private final SpeedMeter speedMeter;
+    private final LinkProber linkProber;
     private final BroadcastRelay relay = new BroadcastRelay();
     private final NetworkMeter networkMeter = new NetworkMeter();
     private final PartitionServer server;
@@ -144,6 +147,7 @@ public final class Worker implements AutoCloseable {
                         config.isLoopbackTlsEnabled(),
                         config.zone());
         PeerClient peers = new PeerClient(loop, session, loopTransport, peerSettings);
+        linkProber = new LinkProber(loop, session, peers, new DiskProbe(loop, directory));
         ChunkServer chunks = new ChunkServer();
         server =
                 new PartitionServer(
@@ -442,6 +446,7 @@ public final class Worker implements AutoCloseable {
             if (message.getProbeSpeed()) {
                 speedMeter.startProbe();
             }
+            message.getLinkProbesList().forEach(linkProber::startProbe);
             if (message.getReleased()) {
                 requestStop("the leader released it");
             }

@@ -26,6 +26,9 @@ public final class AttemptClassifier {
     /** The same bound in a stage without a finished task. */
     private static final long FIRST_TASK_HANGING_MICROS = 120_000_000;
 
+    /** The same for an attempt that has yet to consume a record: three intervals of its reports. */
+    private static final long FIRST_RECORD_TIMEOUT_MICROS = 15_000_000;
+
     /** Each cancellation multiplies a task's timeout by this, so one that is only slow finishes. */
     private static final double HANGING_BACKOFF_FACTOR = 4;
 
@@ -233,9 +236,14 @@ public final class AttemptClassifier {
                                         HANGING_BACKOFF_FACTOR, attempt.task.hangCancellationCount);
     }
 
+    private static boolean awaitsFirstRecord(Attempt attempt) {
+        return attempt.hasHeldSlot() && attempt.activityMicros == 0 && !attempt.forecast.isKnown();
+    }
+
     private boolean isStraggling(Attempt attempt) {
         StageRun stage = attempt.task.stage;
-        if (attempt.worker.hasStoreQuarantine && stage.usesStore()) {
+        if ((attempt.worker.hasStoreQuarantine && stage.usesStore())
+                || (attempt.worker.hasFailedProbe && !attempt.hasStarted)) {
             return true;
         }
         long sinceMicros = attempt.progressMicros;
@@ -251,6 +259,12 @@ public final class AttemptClassifier {
         }
         long elapsedMicros = outbox.getNowMicros() - sinceMicros;
         if (stage.results.count == 0) {
+            // Another task would either give a result, or show that the job's code is that slow.
+            if (awaitsFirstRecord(attempt)
+                    && elapsedMicros > FIRST_RECORD_TIMEOUT_MICROS
+                    && stage.attempts.stream().allMatch(other -> other.task == attempt.task)) {
+                return true;
+            }
             // A duplicate of a reader that makes progress would read its input a second time.
             long waitMicros =
                     stage.sourceBytes > 0

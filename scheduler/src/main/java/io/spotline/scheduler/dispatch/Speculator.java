@@ -16,11 +16,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Uses idle slots for second attempts of tasks that are slow, late, on a new JVM, or likely to be
- * lost.
+ * lost, and for further ones while no attempt makes progress.
  */
 public final class Speculator {
     /** Above this many expected silent losses per task time, idle slots duplicate the tail. */
@@ -28,6 +27,18 @@ public final class Speculator {
 
     private static final int SCANS_PER_TASK_TIME = 32;
     private static final long MAX_SCAN_INTERVAL_MICROS = 500_000;
+
+    /** Per range. A function that hangs everywhere must not occupy every slot. */
+    private static final int MAX_ATTEMPT_COUNT = 4;
+
+    /** Before a third attempt: the least time for which the others have waited for their inputs. */
+    private static final long MIN_FETCH_STALL_MICROS = 1_000_000;
+
+    /** The same in a slot. Longer than two intervals between the reports of an active attempt. */
+    private static final long MIN_SLOT_STALL_MICROS = 12_000_000;
+
+    /** Multiplies those times for each further attempt. */
+    private static final double STALL_BACKOFF_FACTOR = 4;
 
     private final Fleet fleet;
     private final Attempts attempts;
@@ -66,6 +77,7 @@ public final class Speculator {
                         ? 0
                         : MAX_SCAN_INTERVAL_MICROS;
         List<Attempt> urgentAttempts = new ArrayList<>();
+        List<Attempt> stalledAttempts = new ArrayList<>();
         List<Attempt> lateAttempts = new ArrayList<>();
         List<Attempt> backupAttempts = new ArrayList<>();
         List<Attempt> hedgedAttempts = new ArrayList<>();
@@ -94,11 +106,14 @@ public final class Speculator {
                 for (Attempt attempt : stage.attempts) {
                     if ((attempt.isBlocked && !attempt.isUploading())
                             || attempt.isRepetition
-                            || attempt.hasDuplicate()
                             || !attempt.task.partition.isRequired()) {
                         continue;
                     }
-                    if (isUrgent(attempt)) {
+                    if (attempt.hasDuplicate()) {
+                        if (needsFurtherAttempt(attempt, nowMicros)) {
+                            stalledAttempts.add(attempt);
+                        }
+                    } else if (isUrgent(attempt)) {
                         urgentAttempts.add(attempt);
                     } else if (tailRule.isLate(attempt, nowMicros)) {
                         lateAttempts.add(attempt);
@@ -123,6 +138,7 @@ public final class Speculator {
                                         && ColdStartRule.delaysStart(attempt, worker, nowMicros)));
             }
         }
+        stalledAttempts.forEach(attempt -> duplicateAttempt(attempt, _ -> true));
         for (Attempt attempt : lateAttempts) {
             duplicateAttempt(attempt, worker -> !worker.isCold(nowMicros));
             attempt.isLate = attempt.hasDuplicate();
@@ -133,6 +149,28 @@ public final class Speculator {
         hedgedAttempts.reversed().forEach(attempt -> duplicateAttempt(attempt, _ -> true));
     }
 
+    /** Returns true only for the newest attempt of a range, if none of them makes progress. */
+    private boolean needsFurtherAttempt(Attempt attempt, long nowMicros) {
+        List<Attempt> duplicates = attempt.listDuplicates();
+        double backoffFactor = Math.pow(STALL_BACKOFF_FACTOR, duplicates.size() - 1);
+        return duplicates.size() + 1 < MAX_ATTEMPT_COUNT
+                && isStalled(attempt, backoffFactor, nowMicros)
+                && duplicates.stream()
+                        .allMatch(
+                                other ->
+                                        other.id < attempt.id
+                                                && isStalled(other, backoffFactor, nowMicros));
+    }
+
+    private boolean isStalled(Attempt attempt, double backoffFactor, long nowMicros) {
+        long minMicros = attempt.hasStarted ? MIN_SLOT_STALL_MICROS : MIN_FETCH_STALL_MICROS;
+        return !attempt.isBlocked
+                && attempt.measureInactiveMicros(nowMicros) > backoffFactor * minMicros
+                && (attempt.isLate
+                        || !classifier.isNormal(attempt)
+                        || tailRule.isLate(attempt, nowMicros));
+    }
+
     private boolean isUrgent(Attempt attempt) {
         return classifier.classifyAttempt(attempt) != Status.NORMAL
                 || (!attempt.isUploading()
@@ -141,8 +179,11 @@ public final class Speculator {
     }
 
     private void duplicateAttempt(Attempt attempt, Predicate<WorkerState> isSuitable) {
+        List<WorkerState> busyWorkers =
+                attempt.listDuplicates().stream().map(other -> other.worker).toList();
         for (WorkerState worker : listIdleWorkers(attempt)) {
             if (isSuitable.test(worker)
+                    && !busyWorkers.contains(worker)
                     && worker.heavyLoad.hasRoom(attempt.task.stage.demand, false)
                     && leases.tryDuplicate(attempt, worker)) {
                 Status status = classifier.classifyAttempt(attempt);
@@ -156,19 +197,23 @@ public final class Speculator {
         }
     }
 
-    /** Those come first that have connections to the relays of the attempt's keys. */
+    /**
+     * Suspects come last: a worker whose attempts stall loses them, and so is often idle. Of the
+     * others, those come first that have connections to the relays of the attempt's keys.
+     */
     private List<WorkerState> listIdleWorkers(Attempt attempt) {
-        Stream<WorkerState> workers =
-                fleet.getWorkersByLoad().stream()
-                        .takeWhile(worker -> worker.load < worker.slotCount);
+        Comparator<WorkerState> order =
+                Comparator.comparing(worker -> worker.isSuspect(outbox.getNowMicros()));
         StageGrid grid = attempt.task.stage.inputEdges.findInputGrid();
-        if (grid == null) {
-            return workers.toList();
+        if (grid != null) {
+            PositionRange keys = attempt.task.clipKeyRange(attempt.range);
+            order =
+                    order.thenComparingDouble(
+                            worker -> worker.gridPosition.measureDistance(keys, grid));
         }
-        PositionRange keys = attempt.task.clipKeyRange(attempt.range);
-        return workers.sorted(
-                        Comparator.comparingDouble(
-                                worker -> worker.gridPosition.measureDistance(keys, grid)))
+        return fleet.getWorkersByLoad().stream()
+                .takeWhile(worker -> worker.load < worker.slotCount)
+                .sorted(order)
                 .toList();
     }
 

@@ -76,7 +76,7 @@ public final class ShardAdoption {
             WorkerState worker, ShardInventory inventory, boolean isTakeover) {
         JobRun job = jobsById.get(inventory.getStage().getJobId());
         StageRun stage = job == null ? null : job.findStage(inventory.getStage().getStageIndex());
-        if (stage == null || !worker.isRegistered || worker.isDraining) {
+        if (stage == null || !worker.isRegistered || worker.isDraining || !worker.isHealthy()) {
             return null;
         }
         StageGrid grid = stage.copies.grid;

@@ -1,11 +1,15 @@
 package io.spotline.scheduler.health;
 
 import io.spotline.protocol.message.CpuSpeed;
+import io.spotline.protocol.message.LinkProbeResult;
 import io.spotline.protocol.message.NetworkUsage;
 import io.spotline.protocol.message.PeerUnreachable;
+import io.spotline.protocol.message.SlowFetch;
 import io.spotline.scheduler.health.LinkFailures.Link;
 import io.spotline.scheduler.health.LinkFailures.Outlier;
 import io.spotline.scheduler.health.SpeedComparison.SlowWorker;
+import io.spotline.scheduler.health.SplitDetector.Split;
+import io.spotline.scheduler.health.Suspects.Fault;
 import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.JobListener;
@@ -16,9 +20,11 @@ import io.spotline.scheduler.model.WorkerHealth;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * Starts and ends every quarantine, and names it in the jobs' logs and reports. A quarantine
@@ -30,14 +36,14 @@ import java.util.SequencedMap;
  *   <li>the tasks of one job, if it fails those that other workers finish.
  * </ul>
  *
- * <p>See journal/worker-health.md.
+ * <p>See journal/worker-health.md and journal/degraded-fleets.md.
  */
 public final class HealthMonitor implements JobListener {
     /** Each further quarantine of a worker lasts twice as long, so a lasting fault costs little. */
     private static final long QUARANTINE_MICROS = 30_000_000;
 
-    /** A slow worker returns after a normal probe, but not before this time, which also doubles. */
-    private static final long MIN_SLOW_QUARANTINE_MICROS = 2_000_000;
+    /** The same for a slow CPU and for a split, whose probes leave little doubt. */
+    private static final long SHORT_QUARANTINE_MICROS = 2_000_000;
 
     private static final int MAX_DOUBLING_COUNT = 10;
 
@@ -64,6 +70,12 @@ public final class HealthMonitor implements JobListener {
     /** Longer than the interval between the reports of an outage that continues. */
     private static final long MAX_OUTAGE_GAP_MICROS = 20_000_000;
 
+    private static final long STRAGGLER_SUSPICION_MICROS = 30_000_000;
+    private static final long MIN_SUSPECT_REQUEST_MICROS = 2_000_000;
+
+    private static final String SPLIT_REASON =
+            "the fleet has split, and it does not reach the side that continues";
+
     private static final int JOB_QUARANTINE_THRESHOLD = 2;
 
     private static final String STORE_REASON =
@@ -77,9 +89,10 @@ public final class HealthMonitor implements JobListener {
         void handleStoreQuarantine(WorkerState worker);
     }
 
-    private record Verdict(String reason, long minEndMicros) {}
-
     private final SequencedMap<WorkerState, Verdict> verdictsByWorker = new LinkedHashMap<>();
+
+    /** The workers that have registered with a verdict, of which the listener has yet to learn. */
+    private final Set<WorkerState> inheritingWorkers = new LinkedHashSet<>();
 
     /** For each worker that does not reach the store: since when others have reached it. */
     private final Map<WorkerState, Long> storeFaultMicrosByWorker = new LinkedHashMap<>();
@@ -91,6 +104,11 @@ public final class HealthMonitor implements JobListener {
     private final SlowLinks slowLinks = new SlowLinks();
     private final TrafficPeaks traffic = new TrafficPeaks();
     private final SpeedComparison speeds;
+    private final ProbeRounds rounds;
+    private final SplitDetector splits;
+    private final Suspects suspects;
+    private final Readmissions readmissions;
+    private final DepartedWorkers departedWorkers;
     private final Collection<JobRun> jobs;
     private final Fleet fleet;
     private final TimeLedger ledger;
@@ -99,6 +117,9 @@ public final class HealthMonitor implements JobListener {
 
     /** Whether so many workers have slow links that no quarantine would avoid them. */
     private boolean isNetworkSlow;
+
+    /** The size of the side that continued at the last split. */
+    private int keptWorkerCount;
 
     private long networkOutageStartMicros;
 
@@ -112,6 +133,39 @@ public final class HealthMonitor implements JobListener {
         this.ledger = ledger;
         this.outbox = outbox;
         speeds = new SpeedComparison(outbox);
+        rounds = new ProbeRounds(outbox);
+        splits = new SplitDetector(fleet, rounds, traffic);
+        WorkerProber prober = new WorkerProber(fleet, rounds);
+        suspects = new Suspects(fleet, prober, traffic);
+        readmissions = new Readmissions(prober);
+        departedWorkers = new DepartedWorkers(jobs);
+    }
+
+    /** Call before the inventory of {@code worker} is adopted. */
+    public void addWorker(WorkerState worker, boolean hasReconnected) {
+        long nowMicros = outbox.getNowMicros();
+        Verdict verdict = departedWorkers.restoreWorker(worker, nowMicros);
+        if (verdict == null && countSeparatedWorkers() > 0) {
+            verdict = new Verdict(WorkerHealth.UNREACHABLE, SPLIT_REASON, nowMicros, true, 0);
+        }
+        if (verdict != null) {
+            verdictsByWorker.put(worker, verdict);
+            fleet.setHealth(worker, verdict.health());
+            inheritingWorkers.add(worker);
+        } else if (hasReconnected) {
+            suspects.addSuspect(worker, nowMicros);
+        }
+    }
+
+    public void recordProbeResult(WorkerState worker, LinkProbeResult result) {
+        rounds.recordResult(worker, result);
+    }
+
+    public void recordSlowFetch(SlowFetch report) {
+        WorkerState holder = fleet.findWorker(report.getHolderId());
+        if (holder != null && report.getRequestMicros() >= MIN_SUSPECT_REQUEST_MICROS) {
+            suspects.addSuspect(holder, outbox.getNowMicros());
+        }
     }
 
     public void recordSpeed(WorkerState worker, CpuSpeed sample) {
@@ -121,6 +175,11 @@ public final class HealthMonitor implements JobListener {
     /** Call when an attempt on {@code worker} is duplicated because it takes too long. */
     public void recordStraggler(WorkerState worker) {
         speeds.recordStraggler(worker);
+        suspects.addSuspect(worker, outbox.getNowMicros());
+        worker.suspicionEndMicros =
+                Math.max(
+                        worker.suspicionEndMicros,
+                        outbox.getNowMicros() + STRAGGLER_SUSPICION_MICROS);
     }
 
     public void recordTraffic(WorkerState worker, NetworkUsage usage) {
@@ -129,14 +188,22 @@ public final class HealthMonitor implements JobListener {
 
     public void recordLinkFailure(WorkerState reader, PeerUnreachable report) {
         WorkerState holder = fleet.findWorker(report.getWorkerId());
-        if (holder != null
-                && holder != reader
-                && !holder.isUnreachable()
-                && !reader.isUnreachable()
-                && !(report.getIsSlow() && traffic.isServing(holder, outbox.getNowMicros()))
+        if (holder == null
+                || holder == reader
+                || holder.isUnreachable()
+                || reader.isUnreachable()) {
+            return;
+        }
+        Link link = new Link(reader, holder);
+        if (!report.getIsSlow() && !report.getIsForwarded()) {
+            splits.addReport(link, outbox.getNowMicros());
+        }
+        if (reader.isHealthy()) {
+            suspects.addSuspect(holder, outbox.getNowMicros());
+        }
+        if (!(report.getIsSlow() && traffic.isServing(holder, outbox.getNowMicros()))
                 && !traffic.isOverloaded(holder, outbox.getNowMicros())
                 && !traffic.isOverloaded(reader, outbox.getNowMicros())) {
-            Link link = new Link(reader, holder);
             if (report.getIsSlow()) {
                 slowLinks.addReport(link, outbox.getNowMicros());
             }
@@ -180,7 +247,10 @@ public final class HealthMonitor implements JobListener {
     }
 
     public void removeWorker(WorkerState worker) {
-        verdictsByWorker.remove(worker);
+        suspects.removeWorker(worker);
+        departedWorkers.addWorker(worker, verdictsByWorker.remove(worker), outbox.getNowMicros());
+        inheritingWorkers.remove(worker);
+        readmissions.removeWorker(worker);
         storeFaultMicrosByWorker.remove(worker);
         links.removeWorker(worker);
         slowLinks.removeWorker(worker);
@@ -218,7 +288,24 @@ public final class HealthMonitor implements JobListener {
 
     /** Starts and ends quarantines, after the observations since the previous call. */
     public void reviewWorkers(Listener listener) {
+        for (WorkerState worker : inheritingWorkers) {
+            // An earlier registration of the same process has been named already.
+            if (worker.quarantineCount == 0) {
+                announceQuarantine(worker, findQuarantineReason(worker));
+            }
+            listener.handleHealthChange(worker, WorkerHealth.HEALTHY);
+        }
+        inheritingWorkers.clear();
         endQuarantines(listener);
+        Split split = splits.reviewLinks(outbox.getNowMicros());
+        if (split != null) {
+            separateSides(split, listener);
+        }
+        for (Fault fault : suspects.reviewSuspects(outbox.getNowMicros())) {
+            if (!splits.isSurveying() && canDrainWorker(fault.worker())) {
+                startQuarantine(fault.worker(), WorkerHealth.DEGRADED, fault.reason(), listener);
+            }
+        }
         reviewLinks(listener);
         for (SlowWorker slow : speeds.reviewSpeeds()) {
             if (canDrainWorker(slow.worker())) {
@@ -226,10 +313,37 @@ public final class HealthMonitor implements JobListener {
                         "it is slow: it computes at "
                                 + Math.round(100 * slow.speedRatio())
                                 + "% of the speed of other workers";
-                startQuarantine(slow.worker(), WorkerHealth.SLOW, reason, listener);
+                long endMicros = countQuarantine(slow.worker(), SHORT_QUARANTINE_MICROS);
+                applyVerdict(
+                        slow.worker(),
+                        new Verdict(
+                                WorkerHealth.SLOW, reason, endMicros, false, slow.referenceSpeed()),
+                        listener);
             }
         }
         reviewStoreAccess(listener);
+    }
+
+    private void separateSides(Split split, Listener listener) {
+        keptWorkerCount = split.keptWorkers().size();
+        for (WorkerState worker : split.keptWorkers()) {
+            // The split explains the links of this worker that have failed.
+            if (worker.isRegistered && worker.health == WorkerHealth.BROKEN_LINKS) {
+                endQuarantine(worker, listener);
+            }
+        }
+        links.removeAllReports();
+        for (WorkerState worker : split.separatedWorkers()) {
+            long endMicros = countQuarantine(worker, SHORT_QUARANTINE_MICROS);
+            applyVerdict(
+                    worker,
+                    new Verdict(WorkerHealth.UNREACHABLE, SPLIT_REASON, endMicros, true, 0),
+                    listener);
+        }
+    }
+
+    private int countSeparatedWorkers() {
+        return (int) verdictsByWorker.values().stream().filter(Verdict::isSeparated).count();
     }
 
     private void reviewLinks(Listener listener) {
@@ -238,15 +352,20 @@ public final class HealthMonitor implements JobListener {
         isNetworkSlow = !slowLinks.isConfinedToWorkers(fleet.getWorkerCount() / 2);
         for (Link link;
                 (link = links.findLastingOutage(outbox.getNowMicros())) != null
-                        && !postponeOutageVerdict(); ) {
+                        && !postponeOutageVerdict()
+                        && !splits.isSurveying(); ) {
             WorkerState worker = links.chooseFaultyEnd(link);
+            links.recordDecision(link, outbox.getNowMicros());
             links.removeWorker(worker);
             String reason = link.reader() + " cannot reach " + link.holder() + " on any route";
             startQuarantine(worker, WorkerHealth.UNREACHABLE, reason, listener);
         }
         Outlier outlier = links.findOutlier(fleet.getWorkerCount(), outbox.getNowMicros());
         // A slow network also makes links time out, and its slow ones are not in the comparison.
-        if (outlier != null && !isNetworkSlow && canDrainWorker(outlier.worker())) {
+        if (outlier != null
+                && !isNetworkSlow
+                && !splits.isSearching()
+                && canDrainWorker(outlier.worker())) {
             String reason = "its links to " + outlier.failedLinkCount() + " peers are broken";
             startQuarantine(outlier.worker(), WorkerHealth.BROKEN_LINKS, reason, listener);
         }
@@ -259,8 +378,14 @@ public final class HealthMonitor implements JobListener {
     private boolean postponeOutageVerdict() {
         int unreachableCount =
                 (int) verdictsByWorker.keySet().stream().filter(WorkerState::isUnreachable).count();
-        int spareCount = computeMaxDrainedCount(fleet.getWorkerCount()) - unreachableCount;
-        if (!isNetworkSlow && spareCount > 0 && links.areOutagesConfinedToWorkers(spareCount)) {
+        int separatedCount = countSeparatedWorkers();
+        int spareCount =
+                computeMaxDrainedCount(fleet.getWorkerCount() - separatedCount)
+                        - (unreachableCount - separatedCount);
+        if (!isNetworkSlow
+                && !splits.isNetworkDown()
+                && spareCount > 0
+                && links.areOutagesConfinedToWorkers(spareCount)) {
             return false;
         }
         long nowMicros = outbox.getNowMicros();
@@ -310,9 +435,15 @@ public final class HealthMonitor implements JobListener {
                         .anyMatch(other -> other != worker && other.reachesStore);
     }
 
-    /** Returns whether the jobs can go on well while {@code quarantinedCount} workers are idle. */
-    private boolean canSpareWorkers(int quarantinedCount) {
-        int activeCount = fleet.getWorkerCount() - fleet.getDrainingWorkers().size();
+    /**
+     * Returns whether the jobs can go on well with {@code verdictCount} verdicts. The other side of
+     * a split counts as absent.
+     */
+    private boolean canSpareWorkers(int verdictCount) {
+        int separatedCount = countSeparatedWorkers();
+        int quarantinedCount = verdictCount - separatedCount;
+        int activeCount =
+                fleet.getWorkerCount() - fleet.getDrainingWorkers().size() - separatedCount;
         return quarantinedCount <= computeMaxDrainedCount(activeCount)
                 && activeCount - quarantinedCount >= MIN_HEALTHY_COUNT
                 && jobs.stream().noneMatch(this::failsOnAllHealthyWorkers);
@@ -330,16 +461,24 @@ public final class HealthMonitor implements JobListener {
 
     private void startQuarantine(
             WorkerState worker, WorkerHealth health, String reason, Listener listener) {
-        long baseMicros =
-                health == WorkerHealth.SLOW ? MIN_SLOW_QUARANTINE_MICROS : QUARANTINE_MICROS;
+        long endMicros = countQuarantine(worker, QUARANTINE_MICROS);
+        applyVerdict(worker, new Verdict(health, reason, endMicros, false, 0), listener);
+    }
+
+    /** Returns the earliest end of the quarantine of {@code worker} that starts now. */
+    private long countQuarantine(WorkerState worker, long baseMicros) {
         if (worker.isHealthy()
                 && outbox.getNowMicros() - worker.quarantineEndMicros >= DOUBLING_RESET_MICROS) {
             worker.quarantineCount = 0;
         }
-        verdictsByWorker.put(
-                worker, new Verdict(reason, computeEnd(baseMicros, worker.quarantineCount++)));
-        announceQuarantine(worker, reason);
-        changeHealth(worker, health, listener);
+        return computeEnd(baseMicros, worker.quarantineCount++);
+    }
+
+    private void applyVerdict(WorkerState worker, Verdict verdict, Listener listener) {
+        verdictsByWorker.put(worker, verdict);
+        readmissions.removeWorker(worker);
+        announceQuarantine(worker, verdict.reason());
+        changeHealth(worker, verdict.health(), listener);
     }
 
     private long computeEnd(long baseMicros, int earlierCount) {
@@ -349,24 +488,40 @@ public final class HealthMonitor implements JobListener {
     /** Ends the latest quarantines first if the fleet needs the workers. */
     private void endQuarantines(Listener listener) {
         boolean isEveryWorkerQuarantined = verdictsByWorker.size() == fleet.getWorkerCount();
+        // The side that continued has shrunk so much that the sides are compared again.
+        int healthyCount = fleet.getWorkerCount() - verdictsByWorker.size();
+        boolean isOtherSideLarger =
+                2 * healthyCount < keptWorkerCount && healthyCount < countSeparatedWorkers();
         for (var entry : List.copyOf(verdictsByWorker.reversed().entrySet())) {
             WorkerState worker = entry.getKey();
-            boolean hasExpired =
-                    outbox.getNowMicros() >= entry.getValue().minEndMicros()
-                            && (worker.health != WorkerHealth.SLOW || speeds.hasRecovered(worker));
+            Verdict verdict = entry.getValue();
             boolean isNeeded =
                     worker.isUnreachable()
                             ? isEveryWorkerQuarantined
+                                    || (verdict.isSeparated() && isOtherSideLarger)
                             : !canSpareWorkers(verdictsByWorker.size())
                                     || (worker.reachesStore && !fleet.hasWorkerWithStore());
-            if (hasExpired || isNeeded) {
-                verdictsByWorker.remove(worker);
-                worker.quarantineEndMicros = outbox.getNowMicros();
-                links.removeFailures(worker);
-                announceEnd(worker);
-                changeHealth(worker, WorkerHealth.HEALTHY, listener);
+            if (isNeeded || pollRecovery(worker, verdict)) {
+                endQuarantine(worker, listener);
             }
         }
+    }
+
+    private boolean pollRecovery(WorkerState worker, Verdict verdict) {
+        return outbox.getNowMicros() >= verdict.minEndMicros()
+                && (verdict.health() == WorkerHealth.SLOW
+                        ? speeds.hasRecovered(worker, verdict.referenceSpeed())
+                        : readmissions.pollProbe(worker, verdict, outbox.getNowMicros()));
+    }
+
+    private void endQuarantine(WorkerState worker, Listener listener) {
+        verdictsByWorker.remove(worker);
+        readmissions.removeWorker(worker);
+        worker.quarantineEndMicros = outbox.getNowMicros();
+        worker.suspicionEndMicros = computeEnd(STRAGGLER_SUSPICION_MICROS, worker.quarantineCount);
+        links.removeFailures(worker);
+        announceEnd(worker);
+        changeHealth(worker, WorkerHealth.HEALTHY, listener);
     }
 
     private void changeHealth(WorkerState worker, WorkerHealth health, Listener listener) {

@@ -26,6 +26,7 @@ final class LinkFailures {
 
     private static final long OUTAGE_EXPIRY_MICROS = 15_000_000;
     private static final long FAILURE_EXPIRY_MICROS = 30_000_000;
+    private static final long DECISION_EXPIRY_MICROS = 120_000_000;
 
     /** Longer than the leader needs to notice that a process has exited. */
     private static final long MIN_FAILURE_AGE_MICROS = 500_000;
@@ -54,6 +55,9 @@ final class LinkFailures {
     /** The direct links that have failed while both ends were running. */
     private final Map<Link, Period> failuresByLink = new LinkedHashMap<>();
 
+    /** They count against the end that was kept, so one worker cannot expel its peers in turn. */
+    private final Map<Link, Period> decidedOutagesByLink = new LinkedHashMap<>();
+
     void addReport(Link link, PeerUnreachable report, long nowMicros) {
         if (report.getFollowsResponse()) {
             outagesByLink.remove(link);
@@ -81,6 +85,19 @@ final class LinkFailures {
         failuresByLink
                 .values()
                 .removeIf(period -> nowMicros - period.lastReportMicros() > FAILURE_EXPIRY_MICROS);
+        decidedOutagesByLink
+                .values()
+                .removeIf(period -> nowMicros - period.lastReportMicros() > DECISION_EXPIRY_MICROS);
+    }
+
+    /** Call when an end of {@code link} is quarantined for its outage. */
+    void recordDecision(Link link, long nowMicros) {
+        extendPeriod(decidedOutagesByLink, link, nowMicros);
+    }
+
+    void removeAllReports() {
+        outagesByLink.clear();
+        failuresByLink.clear();
     }
 
     void removeLink(Link link) {
@@ -110,14 +127,19 @@ final class LinkFailures {
     }
 
     /**
-     * Returns the end of {@code link} that is quarantined already, or is part of more outages, or
-     * else of more failed links.
+     * Returns the end of {@code link} whose links are already known to be faulty, or that is part
+     * of more outages, or else of more failed links.
      */
     WorkerState chooseFaultyEnd(Link link) {
         Comparator<WorkerState> order =
                 Comparator.<WorkerState, Boolean>comparing(
-                                worker -> worker.health == WorkerHealth.BROKEN_LINKS)
-                        .thenComparingLong(worker -> countLinks(outagesByLink, worker))
+                                worker ->
+                                        worker.health == WorkerHealth.BROKEN_LINKS
+                                                || worker.health == WorkerHealth.DEGRADED)
+                        .thenComparingLong(
+                                worker ->
+                                        countLinks(outagesByLink, worker)
+                                                + countLinks(decidedOutagesByLink, worker))
                         .thenComparingLong(worker -> countLinks(failuresByLink, worker));
         return order.compare(link.reader(), link.holder()) > 0 ? link.reader() : link.holder();
     }

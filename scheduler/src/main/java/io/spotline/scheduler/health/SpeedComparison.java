@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Finds the workers that compute several times slower than the fleet. A worker whose own estimate
@@ -56,14 +55,11 @@ final class SpeedComparison {
         int comparisonCount;
         boolean hasStraggler;
         References references = new References(List.of(), 0);
-
-        /** The references' speed in the last comparison. */
-        double referenceSpeed;
     }
 
     private record References(List<Measurements> workers, long requestMicros) {}
 
-    record SlowWorker(WorkerState worker, double speedRatio) {}
+    record SlowWorker(WorkerState worker, double speedRatio, double referenceSpeed) {}
 
     private final Map<WorkerState, Measurements> measurementsByWorker = new LinkedHashMap<>();
     private final Outbox outbox;
@@ -100,9 +96,10 @@ final class SpeedComparison {
     }
 
     /** Returns whether the latest probe of a worker that was found slow has a normal speed. */
-    boolean hasRecovered(WorkerState worker) {
-        Measurements measurements = Objects.requireNonNull(measurementsByWorker.get(worker));
-        return measurements.probedSpeed >= MIN_RECOVERED_RATIO * measurements.referenceSpeed;
+    boolean hasRecovered(WorkerState worker, double referenceSpeed) {
+        Measurements measurements = measurementsByWorker.get(worker);
+        return measurements != null
+                && measurements.probedSpeed >= MIN_RECOVERED_RATIO * referenceSpeed;
     }
 
     /** Requests the probes that are due, and returns the workers whose comparison has failed. */
@@ -183,10 +180,10 @@ final class SpeedComparison {
         if (speeds.length < MIN_REFERENCE_COUNT) {
             return;
         }
-        measurements.referenceSpeed = speeds[(speeds.length - 1) / 2];
-        double speedRatio = measurements.probedSpeed / measurements.referenceSpeed;
+        double referenceSpeed = speeds[(speeds.length - 1) / 2];
+        double speedRatio = measurements.probedSpeed / referenceSpeed;
         if (speedRatio < MAX_SLOW_RATIO) {
-            slowWorkers.add(new SlowWorker(worker, speedRatio));
+            slowWorkers.add(new SlowWorker(worker, speedRatio, referenceSpeed));
         }
         // A slow worker beyond the limit of quarantines would otherwise be probed all the time.
         endComparison(measurements, measurements.comparisonCount++);

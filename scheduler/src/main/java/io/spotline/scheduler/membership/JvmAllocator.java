@@ -362,7 +362,16 @@ public final class JvmAllocator {
 
     /** Returns the number of workers that {@code jobs} of {@code group} could use now. */
     private int estimateDemand(Group group, List<JobRun> jobs) {
-        int load = jobs.stream().mapToInt(job -> job.load).sum();
+        // Further attempts of a stalled task only fill slots that are idle anyway.
+        long furtherAttemptCount =
+                jobs.stream()
+                        .flatMap(job -> job.runningStages.stream())
+                        .flatMap(stage -> stage.attempts.stream())
+                        .filter(
+                                attempt ->
+                                        !attempt.isBlocked && attempt.countEarlierDuplicates() > 1)
+                        .count();
+        long load = jobs.stream().mapToInt(job -> job.load).sum() - furtherAttemptCount;
         long taskCount =
                 load
                         + jobs.stream()
@@ -372,7 +381,7 @@ public final class JvmAllocator {
         int slotsPerWorker =
                 Math.max(1, fleet.getSlotCount() / Math.max(1, fleet.getWorkerCount()));
         // Tasks are divided only among idle slots, so a group without any might use more.
-        boolean isSaturated = load >= slotsPerWorker * group.memberCount;
+        boolean isSaturated = load >= (long) slotsPerWorker * group.memberCount;
         return Math.max(
                 Math.clamp(Math.ceilDiv(taskCount, slotsPerWorker), 1, Integer.MAX_VALUE),
                 isSaturated ? 2 * group.memberCount : 0);

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins, notices and losses of workers, and the effects of their quarantines. */
 public final class WorkerLifecycle implements HealthMonitor.Listener {
-    /** A slow worker's attempt of less slot time is repeated elsewhere; an older one is divided. */
+    /** A slow or degraded worker's attempt of less slot time is repeated elsewhere. */
     private static final long MAX_MOVED_SLOT_MICROS = 10_000_000;
 
     private static final int FORWARDER_COUNT = 4;
@@ -119,6 +119,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
                 }
             }
         }
+        health.addWorker(worker, /* hasReconnected= */ previous != null || loss != null);
         long launchMicros = worker.startMicros - registration.getLaunchMicros();
         accountant.billUnregisteredTime(
                 worker,
@@ -297,7 +298,7 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
                     worker,
                     attempt ->
                             !attempt.hasStarted
-                                    || (worker.health == WorkerHealth.SLOW
+                                    || (worker.health != WorkerHealth.BROKEN_LINKS
                                             && attempt.getSlotMicros(outbox.getNowMicros())
                                                     < MAX_MOVED_SLOT_MICROS));
         }

@@ -36,6 +36,17 @@ public final class WorkerFailures {
         return quarantineCount > 0 && backoffEndMicros > nowMicros;
     }
 
+    /** Returns the state of the quarantine, without references to the job. */
+    public WorkerFailures copyQuarantine() {
+        WorkerFailures copy = new WorkerFailures();
+        copy.attributedFailureCount = attributedFailureCount;
+        copy.quarantineCount = quarantineCount;
+        copy.backoffEndMicros = backoffEndMicros;
+        copy.lastMessage = lastMessage;
+        copy.quarantineReason = quarantineReason;
+        return copy;
+    }
+
     public void extendBackoff(long endMicros) {
         backoffEndMicros = Math.max(backoffEndMicros, endMicros);
     }

@@ -7,6 +7,8 @@ public enum WorkerHealth {
     SLOW,
     /** Has many more failed links than other workers. Its data is copied to them. */
     BROKEN_LINKS,
+    /** Has failed probes of its links and its disk. Its data is copied to other workers. */
+    DEGRADED,
     /** Cannot exchange data with a peer on any route. Its data counts as lost. */
     UNREACHABLE
 }

@@ -143,6 +143,12 @@ public final class WorkerState {
     public int quarantineCount;
     public long quarantineEndMicros;
 
+    /** Whether the last probe of the worker's links and disk has failed, and a second is due. */
+    public boolean hasFailedProbe;
+
+    /** Until this time, after a straggling attempt or a quarantine, other workers are preferred. */
+    public long suspicionEndMicros;
+
     /** Checkpoint uploads that have failed since the last one that did not. */
     public int failedUploadCount;
 
@@ -229,6 +235,11 @@ public final class WorkerState {
     /** Returns whether the worker is probably still compiling its data path. */
     public boolean isCold(long nowMicros) {
         return nowMicros - startMicros < WARM_UP_MICROS;
+    }
+
+    /** Returns whether the worker is a poor choice for work that is already late. */
+    public boolean isSuspect(long nowMicros) {
+        return hasFailedProbe || nowMicros < suspicionEndMicros;
     }
 
     public boolean isHealthy() {

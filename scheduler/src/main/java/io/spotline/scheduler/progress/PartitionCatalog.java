@@ -175,6 +175,8 @@ public final class PartitionCatalog {
             addHolder(partition.stage.partitions.get(partition.index), worker);
         } else if (partition instanceof Piece piece && !piece.isCurrent()) {
             deleteCopy(piece, worker);
+        } else if (worker.isUnreachable()) {
+            worker.unreachablePartitions.add(partition);
         } else if (!partition.holders.contains(worker)) {
             boolean wasAvailable = partition.isAvailable();
             partition.stage.copies.holderCount += partition instanceof Piece ? 0 : 1;

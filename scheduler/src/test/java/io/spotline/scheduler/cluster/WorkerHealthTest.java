@@ -27,12 +27,12 @@ import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerHealthTest {
     private static final int WORKER_COUNT = 8;
 
     private final ScriptedCluster cluster = new ScriptedCluster();
+    private final ScriptedNetwork network = new ScriptedNetwork(cluster);
 
     @BeforeEach
     void addWorkers() {
@@ -47,11 +47,8 @@ class WorkerHealthTest {
         cluster.submitChain(3, WORKER_COUNT, INPUT_KIND_SHUFFLE, policy);
     }
 
-    private List<Long> listQuarantinedIds() {
-        return cluster.createWorkerStatuses().stream()
-                .filter(status -> !status.getQuarantineReason().isEmpty())
-                .map(status -> Long.parseUnsignedLong(status.getWorkerId(), 16))
-                .toList();
+    private Set<Long> listQuarantinedIds() {
+        return network.listQuarantinedIds();
     }
 
     private void assertNamedInReport(long workerId, String reason) {
@@ -217,7 +214,7 @@ class WorkerHealthTest {
             assertThat(listQuarantinedIds()).containsExactly(1L);
             assertNamedInReport(1, "links to 3 peers are broken");
 
-            cluster.advanceTime(2_000_000);
+            network.advanceSeconds(2);
             assertThat(listQuarantinedIds()).isEmpty();
         }
     }
@@ -229,7 +226,7 @@ class WorkerHealthTest {
             cluster.advanceTime(1_000_000);
             assertThat(listQuarantinedIds()).containsExactly(1L);
 
-            cluster.advanceTime(31_000_000);
+            network.advanceSeconds(31);
 
             assertThat(listQuarantinedIds()).isEmpty();
             cluster.advanceTime(3_600_000_000L);
@@ -308,8 +305,8 @@ class WorkerHealthTest {
     }
 
     @Test
-    @ExpectedToFail("Outages that share one holder are attributed to it without the 60 s wait")
     void keepsTheOnlyHolderInUseDuringAShortOutageOfAllLinks() {
+        network.bytesPerSecond = (_, _) -> 0;
         for (int second = 0; second < 25; second++) {
             for (long readerId = 2; readerId <= WORKER_COUNT; readerId++) {
                 reportLinkFailure(readerId, 1, false);
@@ -319,7 +316,7 @@ class WorkerHealthTest {
                                 .setIsForwarder(true);
                 cluster.reportEvent(readerId, WorkerEvent.newBuilder().setPeerUnreachable(report));
             }
-            cluster.advanceTime(1_000_000);
+            network.advanceSeconds(1);
         }
 
         assertThat(listQuarantinedIds()).isEmpty();

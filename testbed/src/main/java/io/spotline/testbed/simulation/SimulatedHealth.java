@@ -1,6 +1,9 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.message.CpuSpeed;
+import io.spotline.protocol.message.LinkProbe;
+import io.spotline.protocol.message.LinkProbeResult;
+import io.spotline.protocol.message.Peer;
 import io.spotline.protocol.message.PeerUnreachable;
 import io.spotline.protocol.message.WorkerEvent;
 import java.util.BitSet;
@@ -19,6 +22,7 @@ final class SimulatedHealth {
     private static final double PEER_TIMEOUT_SECONDS = 3;
     private static final double SPEED_REPORT_SECONDS = 1;
     private static final double SPEED_PROBE_SECONDS = 0.15;
+    private static final double LINK_PROBE_BYTES = 1 << 20;
     private static final double STORE_PROBE_INTERVAL_SECONDS = 0.5;
 
     boolean hasStoreAccess = true;
@@ -59,6 +63,26 @@ final class SimulatedHealth {
 
     void startSpeedProbe() {
         worker.scheduleAfter(SPEED_PROBE_SECONDS, () -> reportSpeed(true));
+    }
+
+    /** The probe's bytes and connections load the links and the CPUs of both ends. */
+    void startLinkProbe(LinkProbe probe) {
+        double timeoutSeconds = probe.getTimeoutMicros() / 1e6;
+        double byteCount = probe.getMeasuresSpeed() ? LINK_PROBE_BYTES : 1;
+        LinkProbeResult.Builder result =
+                LinkProbeResult.newBuilder().setProbeId(probe.getProbeId());
+        double maxSeconds = 0;
+        for (Peer address : probe.getPeersList()) {
+            SimulatedWorker peer = cluster.getWorker(address.getWorkerId());
+            boolean isReached = worker.canReach(peer) && !isLinkStalled(peer);
+            double seconds =
+                    isReached ? worker.machine.fetchFromPeer(peer, byteCount) : timeoutSeconds;
+            result.addBytesPerSecond(isReached ? (long) Math.ceil(byteCount / seconds) : 0);
+            maxSeconds = Math.max(maxSeconds, seconds);
+        }
+        worker.scheduleAfter(
+                Math.min(maxSeconds, timeoutSeconds),
+                () -> worker.reportEvent(WorkerEvent.newBuilder().setLinkProbeResult(result)));
     }
 
     private void reportSpeed(boolean isProbe) {

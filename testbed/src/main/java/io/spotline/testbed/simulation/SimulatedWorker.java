@@ -318,6 +318,7 @@ final class SimulatedWorker {
         if (message.getProbeSpeed()) {
             health.startSpeedProbe();
         }
+        message.getLinkProbesList().forEach(health::startLinkProbe);
         if (message.getReleased()) {
             if (!isDraining && !cluster.fleet.autoscaling().isEnabled()) {
                 throw new InvariantViolationException(

@@ -78,6 +78,11 @@ final class ConnectionPool {
         return connection != null && connection.isResponsive();
     }
 
+    boolean hasReceivedSince(Peer peer, long startNanos) {
+        PeerConnection connection = connectionsByWorkerId.get(peer.getWorkerId());
+        return connection != null && connection.hasReceivedSince(startNanos);
+    }
+
     /** See {@link PeerConnection#pollReception}. */
     boolean pollReception(Peer peer) {
         PeerConnection connection = connectionsByWorkerId.get(peer.getWorkerId());

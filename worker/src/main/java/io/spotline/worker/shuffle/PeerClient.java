@@ -82,6 +82,11 @@ public final class PeerClient {
         return router.isSuspect(peer);
     }
 
+    /** Returns whether any byte has arrived on the direct link since {@code startNanos}. */
+    boolean hasReceivedSince(Peer peer, long startNanos) {
+        return connections.hasReceivedSince(peer, startNanos);
+    }
+
     boolean isForwarded(Peer peer) {
         return router.isForwarded(peer);
     }

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private boolean hasFrameEnded;
 
     private int silentTickCount;
+    private OptionalLong readNanos = OptionalLong.empty();
 
     private record Call(ReadRequest request, ResponseHandler handler) {}
 
@@ -81,6 +83,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         boolean hadReceived = hasReceived;
         hasReceived = false;
         return hadReceived;
+    }
+
+    boolean hasReceivedSince(long startNanos) {
+        return readNanos.isPresent() && readNanos.getAsLong() - startNanos >= 0;
     }
 
     boolean isResponsive() {
@@ -134,6 +140,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         silentTickCount = 0;
+        readNanos = OptionalLong.of(System.nanoTime());
         hasReceived = !hasFrameEnded;
         hasFrameEnded = false;
     }

@@ -200,6 +200,7 @@ final class ResponseEncoder {
                     chunks.openChunk(
                             request.getDigests(sliceIndex),
                             request.getPartitionIndexes(sliceIndex));
+            case READ_KIND_PROBE -> new ZeroSlice(Math.max(1, request.getMaxPayloadBytes()));
             case READ_KIND_STORE_SHARDS, READ_KIND_CHUNK_OFFER, UNRECOGNIZED ->
                     throw new IllegalArgumentException("unknown kind=" + request.getKindValue());
         };
