@@ -170,12 +170,22 @@ final class LeaderSession implements EventSink {
 
     private void sendReport() {
         if (registeredConnection != null && !pendingEvents.isEmpty()) {
-            registeredConnection.sendMessage(
+            WorkerMessage message =
                     WorkerMessage.newBuilder()
                             .setReport(WorkerReport.newBuilder().addAllEvents(pendingEvents))
-                            .build());
+                            .build();
+            if (pendingEvents.stream().allMatch(LeaderSession::isPeriodic)) {
+                registeredConnection.deferMessage(message);
+            } else {
+                registeredConnection.sendMessage(message);
+            }
         }
         pendingEvents.clear();
+    }
+
+    /** Returns whether {@code event} covers seconds, and so can wait for the next heartbeat. */
+    private static boolean isPeriodic(WorkerEvent event) {
+        return event.hasShardUsage() || event.hasNetworkUsage() || event.hasActiveAttemptId();
     }
 
     /** A later epoch replaces a leader that is paused or cut off, without waiting for a timeout. */
@@ -202,6 +212,7 @@ final class LeaderSession implements EventSink {
         // The registration reflects the events that its creation causes, so they are dropped.
         Registration.Builder registration = owner.createRegistration(completedStages);
         registeredConnection = connection;
+        connections.setActiveConnection(connection);
         connection.sendMessage(
                 WorkerMessage.newBuilder()
                         .setRegistration(
@@ -293,6 +304,7 @@ final class LeaderSession implements EventSink {
             registeredConnection.close();
         }
         registeredConnection = null;
+        connections.setActiveConnection(null);
         pendingEvents.clear();
         if (hasLeader) {
             hasLeader = false;

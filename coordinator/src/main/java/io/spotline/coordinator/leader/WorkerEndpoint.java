@@ -73,7 +73,13 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
 
     /** Returns the number of workers that are registered or on standby. */
     public synchronized int countConnectedWorkers() {
-        Set<Long> workerIds = new HashSet<>(standbyWorkerIdsByConnection.values());
+        Set<Long> workerIds = new HashSet<>();
+        standbyWorkerIdsByConnection.forEach(
+                (connection, workerId) -> {
+                    if (connection.isResponsive()) {
+                        workerIds.add(workerId);
+                    }
+                });
         sessions.values().forEach(session -> workerIds.add(session.workerId()));
         // The other coordinators are on standby with the id 0.
         workerIds.remove(0L);
@@ -152,6 +158,10 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
     }
 
     private void answerStandby(ControlConnection<LeaderMessage> connection) {
+        // A follower needs only the end of a worker's connection, which takes no heartbeat.
+        connection.setIdle(
+                currentLoop == null
+                        && standbyWorkerIdsByConnection.getOrDefault(connection, 0L) != 0);
         connection.sendMessage(
                 currentLoop == null ? createRedirect() : currentLoop.getInvitation());
     }

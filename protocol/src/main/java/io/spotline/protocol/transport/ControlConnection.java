@@ -10,6 +10,23 @@ public interface ControlConnection<O extends MessageLite> {
      */
     void sendMessage(O message);
 
+    /** Like {@link #sendMessage}, but shares the packet of the next message or heartbeat. */
+    default void deferMessage(O message) {
+        sendMessage(message);
+    }
+
+    /**
+     * Multiplies this end's heartbeat interval and read timeout by {@link
+     * ControlTimeouts#IDLE_FACTOR} while {@code isIdle}. The other end must be idle too, or send
+     * requests that this one answers.
+     */
+    default void setIdle(boolean isIdle) {}
+
+    /** Returns false if only {@link #setIdle} has kept the read timeout from expiring. */
+    default boolean isResponsive() {
+        return true;
+    }
+
     /** Closes the connection after a bounded attempt to write the queued messages. */
     void close();
 

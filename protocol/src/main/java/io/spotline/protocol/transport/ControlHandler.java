@@ -12,9 +12,12 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The pipeline of one control connection: TLS, framing, heartbeats and the read timeout. */
@@ -30,6 +33,10 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
     private final O heartbeat;
     private final ControlTimeouts timeouts;
     private final ControlListener<I, O> listener;
+    private final long timeoutTickCount;
+    private final Queue<O> unsentMessages = new ConcurrentLinkedQueue<>();
+    private volatile boolean isIdle;
+    private int skippedTickCount;
     private @Nullable Future<?> timer;
     private @Nullable Throwable closeCause;
     private boolean isConnected;
@@ -38,7 +45,7 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
     private boolean hasReceivedCloseNotify;
     private boolean isEchoEnabled;
     private boolean hasEchoed;
-    private int silentTickCount;
+    private final AtomicInteger silentTickCount = new AtomicInteger();
     private int ticksSinceWrite;
 
     ControlHandler(
@@ -50,6 +57,7 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
         this.heartbeat = heartbeat;
         this.timeouts = timeouts;
         this.listener = listener;
+        timeoutTickCount = timeouts.readTimeout().dividedBy(timeouts.heartbeatInterval());
     }
 
     /**
@@ -70,7 +78,7 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
                 new ChannelInboundHandlerAdapter() {
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object bytes) {
-                        silentTickCount = 0;
+                        silentTickCount.set(0);
                         context.fireChannelRead(bytes);
                     }
                 };
@@ -101,10 +109,12 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
 
     // Counting ticks instead of reading a clock keeps a local pause from expiring the timeout.
     private void handleTick() {
-        silentTickCount++;
+        if (isIdle && ++skippedTickCount < ControlTimeouts.IDLE_FACTOR) {
+            return;
+        }
+        skippedTickCount = 0;
         ticksSinceWrite++;
-        long timeoutTickCount = timeouts.readTimeout().dividedBy(timeouts.heartbeatInterval());
-        if (silentTickCount > timeoutTickCount) {
+        if (silentTickCount.incrementAndGet() > timeoutTickCount) {
             closeWithCause(
                     new SocketTimeoutException(
                             "no data within readTimeout=" + timeouts.readTimeout()));
@@ -115,7 +125,7 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
 
     private void writeHeartbeat() {
         if (hasSentMessage && channel.isWritable()) {
-            writeMessage(heartbeat);
+            sendMessage(heartbeat);
         }
     }
 
@@ -151,22 +161,47 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
 
     @Override
     public void sendMessage(O message) {
-        runOnEventLoop(() -> writeMessage(message));
+        deferMessage(message);
+        runOnEventLoop(this::writeMessages);
     }
 
-    private void writeMessage(O message) {
-        if (isClosing) {
+    @Override
+    public void deferMessage(O message) {
+        if (channel.isOpen()) {
+            unsentMessages.add(message);
+        }
+    }
+
+    private void writeMessages() {
+        if (isClosing || unsentMessages.isEmpty()) {
             return;
         }
         hasSentMessage = true;
         ticksSinceWrite = 0;
-        channel.writeAndFlush(
-                MessageCodec.encodeMessage(channel.alloc(), message), channel.voidPromise());
+        for (O message; (message = unsentMessages.poll()) != null; ) {
+            channel.write(
+                    MessageCodec.encodeMessage(channel.alloc(), message), channel.voidPromise());
+        }
+        channel.flush();
+    }
+
+    @Override
+    public void setIdle(boolean isIdle) {
+        this.isIdle = isIdle;
+    }
+
+    @Override
+    public boolean isResponsive() {
+        return !isIdle || silentTickCount.get() <= timeoutTickCount / ControlTimeouts.IDLE_FACTOR;
     }
 
     @Override
     public void close() {
-        runOnEventLoop(() -> closeWithCause(null));
+        runOnEventLoop(
+                () -> {
+                    writeMessages();
+                    closeWithCause(null);
+                });
     }
 
     void closeWithCause(@Nullable Throwable cause) {

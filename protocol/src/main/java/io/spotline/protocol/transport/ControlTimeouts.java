@@ -11,6 +11,9 @@ import java.time.Duration;
  *     of this process counts as one heartbeat interval at most.
  */
 public record ControlTimeouts(Duration heartbeatInterval, Duration readTimeout) {
+    /** See {@link ControlConnection#setIdle}. */
+    public static final int IDLE_FACTOR = 4;
+
     public ControlTimeouts {
         if (!heartbeatInterval.isPositive() || readTimeout.compareTo(heartbeatInterval) <= 0) {
             throw new IllegalArgumentException(

@@ -30,6 +30,7 @@ public final class StandbyConnections {
             listenerFactory;
     private final Set<InetSocketAddress> addresses = ConcurrentHashMap.newKeySet();
     private final Set<ControlConnection<WorkerMessage>> connections = ConcurrentHashMap.newKeySet();
+    private @Nullable ControlConnection<WorkerMessage> activeConnection;
 
     /**
      * {@code listenerFactory} returns one listener for the successive connections to an address.
@@ -55,6 +56,20 @@ public final class StandbyConnections {
             Link link = new Link(address, listenerFactory.apply(address));
             Thread.ofVirtual().name("standby-" + address).start(link::keepConnected);
         }
+    }
+
+    /**
+     * Makes all connections but {@code activeConnection} idle, or none if it is null. Without an
+     * active connection, call {@link #requestInvitations} more often than the read timeout.
+     */
+    public synchronized void setActiveConnection(
+            @Nullable ControlConnection<WorkerMessage> activeConnection) {
+        this.activeConnection = activeConnection;
+        connections.forEach(this::updateIdleness);
+    }
+
+    private synchronized void updateIdleness(ControlConnection<WorkerMessage> connection) {
+        connection.setIdle(activeConnection != null && !connection.equals(activeConnection));
     }
 
     /** Asks each connected coordinator for an invitation or the leader's address. */
@@ -107,6 +122,7 @@ public final class StandbyConnections {
         public void onConnected(ControlConnection<WorkerMessage> connection) {
             wasConnected = true;
             connections.add(connection);
+            updateIdleness(connection);
             connection.sendMessage(standbyMessage);
             listener.onConnected(connection);
         }

@@ -33,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 public final class Transport implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 4096;
 
+    /**
+     * Netty writes a list of buffers in several system calls, each of which ends a packet, but one
+     * buffer in one. With the records' overhead, this size is still that of a pooled buffer.
+     */
+    private static final int MAX_ENCRYPTED_WRITE_BYTES = 960 << 10;
+
     private final Credentials credentials;
     private final EventLoopGroup eventLoops;
     private @Nullable SslContext serverContext;
@@ -98,7 +104,7 @@ public final class Transport implements AutoCloseable {
                             SslContextBuilder.forServer(createKeyManagerFactory())
                                     .clientAuth(ClientAuth.REQUIRE));
         }
-        return serverContext.newHandler(channel.alloc());
+        return createTlsHandler(serverContext, channel);
     }
 
     public synchronized SslHandler createClientTlsHandler(Channel channel) throws SSLException {
@@ -109,7 +115,13 @@ public final class Transport implements AutoCloseable {
                                     .keyManager(createKeyManagerFactory())
                                     .endpointIdentificationAlgorithm(null));
         }
-        return clientContext.newHandler(channel.alloc());
+        return createTlsHandler(clientContext, channel);
+    }
+
+    private static SslHandler createTlsHandler(SslContext context, Channel channel) {
+        SslHandler handler = context.newHandler(channel.alloc());
+        handler.setWrapDataSize(MAX_ENCRYPTED_WRITE_BYTES);
+        return handler;
     }
 
     // Without the cache, each handshake converts and parses the key and the certificate again.

@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.NotLeader;
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.Standby;
 import io.spotline.protocol.message.WorkerMessage;
 import io.spotline.protocol.security.Credentials;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ControlConnectionTest {
     private static final ControlTimeouts TIMEOUTS =
             new ControlTimeouts(Duration.ofMillis(10), Duration.ofSeconds(60));
+    private static final ControlTimeouts NO_HEARTBEATS =
+            new ControlTimeouts(Duration.ofMinutes(1), Duration.ofMinutes(5));
     private static final WorkerMessage REGISTRATION =
             WorkerMessage.newBuilder()
                     .setRegistration(Registration.newBuilder().setPool("a"))
@@ -102,9 +106,7 @@ class ControlConnectionTest {
                                 Registration.newBuilder()
                                         .setPool("ab".repeat(MessageCodec.MAX_FRAME_BYTES / 2 + 1)))
                         .build();
-        ControlTimeouts noHeartbeats =
-                new ControlTimeouts(Duration.ofMinutes(1), Duration.ofMinutes(5));
-        ControlClient.connect(transport, server.getAddress(), noHeartbeats, worker);
+        ControlClient.connect(transport, server.getAddress(), NO_HEARTBEATS, worker);
 
         worker.connection.get().sendMessage(large);
         worker.connection.get().sendMessage(REGISTRATION);
@@ -143,6 +145,69 @@ class ControlConnectionTest {
                 new ControlTimeouts(Duration.ofMillis(10), Duration.ofMillis(50));
         ControlClient.connect(transport, server.getAddress(), shortTimeouts, worker);
         assertThat(worker.closeCause.get()).containsInstanceOf(SocketTimeoutException.class);
+    }
+
+    @Test
+    void deferredMessageWaitsForTheNextMessageAndKeepsItsOrder() throws Exception {
+        ControlClient.connect(transport, server.getAddress(), NO_HEARTBEATS, worker);
+        WorkerMessage deferred =
+                WorkerMessage.newBuilder().setStandby(Standby.newBuilder()).build();
+
+        worker.connection.get().deferMessage(deferred);
+        assertThat(leader.messages.poll(100, TimeUnit.MILLISECONDS)).isNull();
+        worker.connection.get().sendMessage(REGISTRATION);
+
+        assertThat(leader.messages.take()).isEqualTo(deferred);
+        assertThat(leader.messages.take()).isEqualTo(REGISTRATION);
+    }
+
+    @Test
+    void heartbeatCarriesDeferredMessage() throws Exception {
+        ControlClient.connect(transport, server.getAddress(), NO_HEARTBEATS, worker);
+        LeaderMessage first = LeaderMessage.newBuilder().setLeaderEpoch(1).build();
+        LeaderMessage deferred = LeaderMessage.newBuilder().addLostWorkerIds(7).build();
+
+        leader.connection.get().sendMessage(first);
+        assertThat(worker.messages.take()).isEqualTo(first);
+        leader.connection.get().deferMessage(deferred);
+
+        LeaderMessage message;
+        do {
+            message = worker.messages.take();
+        } while (message.getSerializedSize() == 0);
+        assertThat(message).isEqualTo(deferred);
+    }
+
+    @Test
+    void closesIdleConnectionOnlyAfterTheLongerTimeout() throws Exception {
+        Duration readTimeout = Duration.ofMillis(100);
+        long startNanos = System.nanoTime();
+        ControlClient.connect(
+                transport,
+                server.getAddress(),
+                new ControlTimeouts(Duration.ofMillis(20), readTimeout),
+                new ControlListener<>() {
+                    @Override
+                    public void onConnected(ControlConnection<WorkerMessage> connection) {
+                        connection.setIdle(true);
+                    }
+
+                    @Override
+                    public void onMessage(
+                            ControlConnection<WorkerMessage> connection, LeaderMessage message) {}
+
+                    @Override
+                    public void onClosed(
+                            ControlConnection<WorkerMessage> connection, Throwable cause) {
+                        worker.onConnected(connection);
+                        worker.onClosed(connection, cause);
+                    }
+                });
+
+        assertThat(worker.closeCause.get()).containsInstanceOf(SocketTimeoutException.class);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                .isGreaterThan(readTimeout.multipliedBy(ControlTimeouts.IDLE_FACTOR));
+        assertThat(worker.connection.get().isResponsive()).isFalse();
     }
 
     @Test

@@ -53,6 +53,7 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
     private final Duration taskTime;
     private final LogChunk taskLog;
     private final LoadRecorder recorder;
+    private final StandbyConnections connections;
     private final Map<PartitionKey, PartitionInfo> partitions = new HashMap<>();
     private final Map<Long, JobStart> jobsById = new HashMap<>();
     private final Deque<TaskSpec> tasks = new ArrayDeque<>();
@@ -77,15 +78,15 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
         this.transport = transport;
         this.taskTime = taskTime;
         this.recorder = recorder;
-    }
-
-    void connectCoordinators() {
-        StandbyConnections connections =
+        connections =
                 new StandbyConnections(
                         transport,
                         TIMEOUTS,
                         Standby.newBuilder().setWorkerId(workerId).build(),
                         _ -> this);
+    }
+
+    void connectCoordinators() {
         endpoints.stream().map(Addresses::parseAddress).forEach(connections::addAddress);
     }
 
@@ -103,6 +104,7 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
         abandonConnection();
         report.clear();
         connection = newConnection;
+        connections.setActiveConnection(newConnection);
         Registration.Builder registration =
                 Registration.newBuilder()
                         .setPeer(Peer.newBuilder().setWorkerId(workerId).setHost("worker.invalid"))
@@ -135,6 +137,7 @@ final class ProtocolWorker implements ControlListener<LeaderMessage, WorkerMessa
         if (connection != null) {
             connection.close();
             connection = null;
+            connections.setActiveConnection(null);
         }
         if (isRegistered) {
             isRegistered = false;

@@ -77,6 +77,7 @@ public final class PartitionServer implements AutoCloseable {
                     }
                 };
         Channel serverChannel = transport.bindServer(address, initializer);
+        PeerChannels.configureSocket(serverChannel);
         return ((InetSocketAddress) serverChannel.localAddress()).getPort();
     }
 
