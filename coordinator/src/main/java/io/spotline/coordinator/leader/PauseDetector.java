@@ -1,6 +1,7 @@
 package io.spotline.coordinator.leader;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -16,14 +17,13 @@ final class PauseDetector {
 
     private static final Duration MAX_READ_DELAY = Duration.ofMillis(500);
 
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private final LongSupplier idleNanoClock;
     private long startNanos;
 
     PauseDetector() {
-        this(
-                () ->
-                        System.nanoTime()
-                                - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+        this(() -> System.nanoTime() - THREADS.getCurrentThreadCpuTime());
     }
 
     /** {@code idleNanoClock} advances while the thread uses no CPU time. */
