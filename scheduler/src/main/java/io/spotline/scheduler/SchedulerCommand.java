@@ -37,6 +37,13 @@ public sealed interface SchedulerCommand {
             List<DependencyRecordId> dependencyIds)
             implements SchedulerCommand {}
 
+    /**
+     * Copy the output files of these branches from the cache to the attempts of {@code job}. This
+     * only shortens the commit, which copies whatever is absent.
+     */
+    public record CopyHits(JobSubmitted job, List<Integer> branchIndexes)
+            implements SchedulerCommand {}
+
     /** Remove {@code entry} from its cache, because it is damaged or has failed its spot check. */
     public record DiscardEntry(String cachePath, CacheEntry entry) implements SchedulerCommand {}
 }

@@ -180,6 +180,8 @@ final class SchedulerLoop {
             }
             case SchedulerCommand.ProposeRecords(var records) -> proposeRecords(records);
             case SchedulerCommand.SaveEntry save -> cacheWriter.startSave(save);
+            case SchedulerCommand.CopyHits copy ->
+                    publisher.startCopies(copy.job(), copy.branchIndexes());
             case SchedulerCommand.DiscardEntry discard -> cacheWriter.startDiscard(discard);
             case SchedulerCommand.LogMessage(long jobId, String message) ->
                     appender.proposeLogMessage(jobId, message);

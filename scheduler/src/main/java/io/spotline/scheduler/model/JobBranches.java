@@ -352,13 +352,13 @@ public final class JobBranches {
 
     /**
      * Returns whether {@code stage} gathers a dataset of branches of which some have not ended or
-     * are being saved.
+     * lack the checkpoints for their cache entries.
      */
     public boolean isAwaitedBy(StageRun stage) {
         if (!stage.plan.hasGather()) {
             return false;
         }
         ScatterRun scatter = scatters.get(stage.plan.getGather().getScatterIndex());
-        return !scatter.hasEnded() || job.cache.isSaving(scatter);
+        return !scatter.hasEnded() || job.cache.isUploading(scatter);
     }
 }

@@ -53,8 +53,13 @@ public final class JobCache {
     /** The completed branches whose checkpoints are awaited, in the order of their completion. */
     private final Set<BranchRun> uploadingBranches = new LinkedHashSet<>();
 
+    private final Map<ScatterRun, Integer> uploadingCountsByScatter = new HashMap<>();
+
     /** Includes those that are being copied to the cache. */
-    private final Map<ScatterRun, Integer> unsavedCountsByScatter = new HashMap<>();
+    private final BitSet unsavedIndexes = new BitSet();
+
+    /** The entries that lack only their spot checks, until the scheduler has their files copied. */
+    private final List<Integer> confirmedIndexes = new ArrayList<>();
 
     JobCache(JobRun job) {
         this.job = job;
@@ -133,6 +138,17 @@ public final class JobCache {
             checks.add(job.branches.startBranch(index));
         }
         spotChecksByScatter.put(scatter, checks);
+        confirmedIndexes.addAll(listUndecidedIndexes(scatter));
+    }
+
+    /** Returns each branch once whose entry has passed every check, except perhaps a spot check. */
+    public List<Integer> takeConfirmedIndexes() {
+        List<Integer> indexes =
+                confirmedIndexes.stream()
+                        .filter(index -> !doubtfulIndexes.get(index) && !hits.isDamaged(index))
+                        .toList();
+        confirmedIndexes.clear();
+        return indexes;
     }
 
     private List<BranchRun> finishSpotChecks(ScatterRun scatter, List<BranchRun> checks) {
@@ -222,7 +238,8 @@ public final class JobCache {
                 && (!spotCheckIndexes.get(branch.index)
                         || SpotChecks.findDifference(job, branch).isPresent())) {
             uploadingBranches.add(branch);
-            unsavedCountsByScatter.merge(branch.scatter, 1, Integer::sum);
+            uploadingCountsByScatter.merge(branch.scatter, 1, Integer::sum);
+            unsavedIndexes.set(branch.index);
         }
     }
 
@@ -233,27 +250,37 @@ public final class JobCache {
     }
 
     public void finishUpload(BranchRun branch) {
-        uploadingBranches.remove(branch);
+        if (uploadingBranches.remove(branch)
+                && uploadingCountsByScatter.computeIfPresent(
+                                branch.scatter, (_, count) -> count == 1 ? null : count - 1)
+                        == null) {
+            job.advancedStages.addAll(branch.scatter.gatherStages);
+        }
     }
 
     /** Call once for each completed branch, whether it has been saved or not. */
     public void finishSave(BranchRun branch) {
         finishUpload(branch);
-        if (unsavedCountsByScatter.computeIfPresent(
-                        branch.scatter, (_, count) -> count == 1 ? null : count - 1)
-                == null) {
-            job.advancedStages.addAll(branch.scatter.gatherStages);
-        }
+        unsavedIndexes.clear(branch.index);
     }
 
     /**
      * While a branch is unsaved, its checkpoints and attempts must stay, so the job does not end.
      */
     public boolean isSaving() {
-        return !unsavedCountsByScatter.isEmpty();
+        return !unsavedIndexes.isEmpty();
     }
 
-    boolean isSaving(ScatterRun scatter) {
-        return unsavedCountsByScatter.containsKey(scatter);
+    /** Returns whether a copy to the cache can still read the checkpoint of {@code stage}. */
+    public boolean needsCheckpoint(StageRun stage) {
+        return stage.branch != null
+                && !stage.branch.isCached()
+                && unsavedIndexes.get(stage.branch.index)
+                && !uploadingBranches.contains(stage.branch)
+                && stage.isGathered();
+    }
+
+    boolean isUploading(ScatterRun scatter) {
+        return uploadingCountsByScatter.containsKey(scatter);
     }
 }

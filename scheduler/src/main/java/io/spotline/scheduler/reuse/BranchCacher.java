@@ -142,10 +142,17 @@ public final class BranchCacher implements JobListener {
                 .forEach(producer -> checkpoints.applyRelease(job.cache.hits.getStandIn(producer)));
     }
 
-    /** Starts the checkpoints of completed branches, and has those with all checkpoints copied. */
+    /**
+     * Starts the checkpoints of completed branches, has those with all checkpoints copied to the
+     * cache, and the files of hits from it.
+     */
     public void saveBranches(JobRun job) {
         if (!job.isEnding) {
             uploadDeadlineMicrosByJob.remove(job);
+            List<Integer> hitIndexes = job.cache.takeConfirmedIndexes();
+            if (!hitIndexes.isEmpty()) {
+                outbox.addCommand(new SchedulerCommand.CopyHits(job.submission, hitIndexes));
+            }
         }
         for (BranchRun branch : job.cache.listUploadingBranches(MAX_UPLOADING_BRANCH_COUNT)) {
             List<StageRun> unsavedStages =

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  * Finds the recorded dependencies that no worker has which could run their stages: those of a
  * resumed job before it reuses any stage, and those of a scatter's cache entries once its branches
  * could start. A check can read many files, so it asks one worker, and then twice as many for each
- * round that leaves a dependency unconfirmed.
+ * round that leaves a dependency unconfirmed, or one for each environment that is still missing.
  */
 final class DependencyChecker {
     private static final long ROUND_TIMEOUT_MICROS = 10_000_000;
@@ -201,7 +201,10 @@ final class DependencyChecker {
                         .sorted(
                                 Comparator.comparingLong(check.dependencies::countGroups)
                                         .reversed())
-                        .limit(check.askedWorkers.size() + 1L)
+                        .limit(
+                                Math.max(
+                                        check.askedWorkers.size() + 1L,
+                                        check.dependencies.countEnvironments()))
                         .toList();
         for (WorkerState worker : workers) {
             outbox.getMessage(worker).addDependencyChecks(check.dependencies.createRequest(worker));

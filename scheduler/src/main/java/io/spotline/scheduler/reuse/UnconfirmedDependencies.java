@@ -44,6 +44,11 @@ final class UnconfirmedDependencies {
         return differencesByIndex.size() == groupsByIndex.size();
     }
 
+    /** A worker has one environment, so this many are needed to confirm the known ones. */
+    long countEnvironments() {
+        return environmentDigestsByIndex.values().stream().distinct().count();
+    }
+
     Stream<StageRun> streamStages() {
         return groups.stream().flatMap(group -> group.stages().stream());
     }

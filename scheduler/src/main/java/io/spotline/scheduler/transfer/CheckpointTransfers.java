@@ -117,7 +117,8 @@ public final class CheckpointTransfers implements JobListener {
 
     /**
      * Gives up the checkpoint of a stage that no rebuild can reach any more. The repair of a later
-     * checkpoint or of a part can, so that of a nondeterministic stage stays until the job ends.
+     * checkpoint or of a part can, so that of a nondeterministic stage stays until the job ends. So
+     * does one that is being copied to a cache.
      */
     public void releaseCheckpoint(StageRun stage) {
         boolean hasObjects =
@@ -126,7 +127,8 @@ public final class CheckpointTransfers implements JobListener {
                         || stage.checkpoint.hasStoreCopies;
         if (hasObjects
                 && stage.checkpoint.state != CheckpointState.RELEASED
-                && !stage.plan.getIsNondeterministic()) {
+                && !stage.plan.getIsNondeterministic()
+                && !stage.job.cache.needsCheckpoint(stage)) {
             applyRelease(stage);
             outbox.proposeRecord(
                     stage.job.id,

@@ -9,6 +9,8 @@ import io.spotline.protocol.message.CacheEntry;
 import io.spotline.protocol.message.CacheLookup;
 import io.spotline.protocol.message.CacheMiss;
 import io.spotline.protocol.message.CommitDecided;
+import io.spotline.protocol.message.DependencyChanges;
+import io.spotline.protocol.message.DependencyCheck;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.InputKind;
@@ -24,8 +26,10 @@ import io.spotline.protocol.message.TransferKind;
 import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
+import io.spotline.scheduler.SchedulerCommand.CopyHits;
 import io.spotline.scheduler.SchedulerCommand.DiscardEntry;
 import io.spotline.scheduler.SchedulerCommand.SaveEntry;
+import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import io.spotline.scheduler.model.StageRun;
 import java.util.ArrayList;
@@ -39,6 +43,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -304,6 +309,78 @@ class CachedBranchesTest {
 
         assertThat(cluster.listDependencyChecks(1)).isEmpty();
         assertThat(computedIndexes).hasSize(BRANCH_COUNT);
+    }
+
+    @Test
+    void asksOneWorkerPerEnvironmentInTheSecondRound() {
+        saveBranchesWithDependencies();
+        for (int index = 0; index < BRANCH_COUNT; index++) {
+            CacheEntry.Builder entry = lookup.getBranchesBuilder(index).getEntryBuilder();
+            entry.addDependencyDigests(1000 + index);
+        }
+        LongStream.rangeClosed(2, 20).forEach(workerIds::add);
+        submitJob();
+        runUntil(() -> !listAskedWorkerIds().isEmpty());
+        long firstId = listAskedWorkerIds().getFirst();
+        DependencyCheck check = cluster.listDependencyChecks(firstId).getFirst();
+        DependencyChanges.Builder reply =
+                DependencyChanges.newBuilder()
+                        .setJobId(check.getJobId())
+                        .setScatterIndex(check.getScatterIndex());
+        for (int index : check.getSummariesByStageIndexMap().keySet()) {
+            reply.putDifferencesByStageIndex(index, "a variable has changed")
+                    .putEnvironmentDigestsByStageIndex(index, index);
+        }
+        assertThat(listAskedWorkerIds()).hasSize(1);
+
+        cluster.reportEvent(firstId, WorkerEvent.newBuilder().setDependencyChanges(reply));
+
+        assertThat(listAskedWorkerIds()).hasSize(1 + check.getSummariesByStageIndexCount());
+    }
+
+    private List<Long> listAskedWorkerIds() {
+        return workerIds.stream()
+                .filter(id -> !cluster.listDependencyChecks(id).isEmpty())
+                .toList();
+    }
+
+    @Test
+    void runsTheCohortDuringTheSavesAndKeepsTheirCheckpoints() {
+        lookup.getBranchesBuilderList().forEach(branch -> branch.setMissReason("changed"));
+        cluster.finishesSaves = false;
+        submitJob();
+        runUntil(() -> cluster.createReport().getStages(COHORT_INDEX).getFinishedTaskCount() == 1);
+        IntStream.range(0, 50).forEach(_ -> runStep());
+
+        assertThat(listSaves()).hasSize(BRANCH_COUNT);
+        assertThat(cluster.isCommitDecided()).isFalse();
+        assertThat(cluster.records)
+                .filteredOn(MetadataRecord::hasCheckpointReleased)
+                .noneMatch(record -> record.getCheckpointReleased().getStageIndex() > COHORT_INDEX);
+        listSaves()
+                .forEach(
+                        save ->
+                                cluster.deliverEvent(
+                                        new SchedulerEvent.SaveFinished(
+                                                ScriptedCluster.JOB_ID, save.branchIndex())));
+        runUntil(cluster::isCommitDecided);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a file has changed"})
+    void copiesTheFilesOfConfirmedEntriesDuringTheSpotCheck(String difference) {
+        saveBranchesWithDependencies();
+        submitJob();
+        runUntil(() -> !cluster.listDependencyChecks(1).isEmpty());
+        assertThat(cluster.cacheCommands).isEmpty();
+
+        cluster.answerDependencyCheck(1, difference);
+
+        assertThat(computedIndexes).isEmpty();
+        assertThat(
+                        cluster.cacheCommands.stream()
+                                .flatMap(command -> ((CopyHits) command).branchIndexes().stream()))
+                .hasSize(difference.isEmpty() ? BRANCH_COUNT - 1 : 0);
     }
 
     @Test

@@ -95,6 +95,8 @@ final class ScriptedCluster {
     /** Declarations for the next submission. */
     boolean decidesCommits = true;
 
+    boolean finishesSaves = true;
+
     StageGraph graphOptions = StageGraph.getDefaultInstance();
     Consumer<StageGraph.Builder> graphEditor = _ -> {};
 
@@ -444,8 +446,11 @@ final class ScriptedCluster {
                     }
                 } else if (command instanceof SchedulerCommand.SaveEntry save) {
                     cacheCommands.add(save);
-                    events.add(new SchedulerEvent.SaveFinished(JOB_ID, save.branchIndex()));
-                } else if (command instanceof SchedulerCommand.DiscardEntry) {
+                    if (finishesSaves) {
+                        events.add(new SchedulerEvent.SaveFinished(JOB_ID, save.branchIndex()));
+                    }
+                } else if (command instanceof SchedulerCommand.DiscardEntry
+                        || command instanceof SchedulerCommand.CopyHits) {
                     cacheCommands.add(command);
                 } else if (command
                         instanceof

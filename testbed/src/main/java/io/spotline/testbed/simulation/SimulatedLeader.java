@@ -220,7 +220,9 @@ final class SimulatedLeader {
                 case SchedulerCommand.SendMessage send ->
                         sendMessage(send.workerId(), send.message());
                 case SchedulerCommand.ProposeRecords proposal -> proposeRecords(proposal.records());
-                case SchedulerCommand.SaveEntry _, SchedulerCommand.DiscardEntry _ ->
+                case SchedulerCommand.SaveEntry _,
+                        SchedulerCommand.CopyHits _,
+                        SchedulerCommand.DiscardEntry _ ->
                         throw new IllegalStateException("a simulated job has no cache");
                 case SchedulerCommand.LogMessage line ->
                         cluster.timeline.writeLine("scheduler: " + line.message());
