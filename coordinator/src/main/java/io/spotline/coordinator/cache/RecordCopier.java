@@ -10,9 +10,12 @@ import io.spotline.protocol.message.DependencyRecord;
 import io.spotline.protocol.message.DependencyRecordId;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.storage.object.ObjectChangedException;
+import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -22,7 +25,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
@@ -34,6 +39,8 @@ import java.util.concurrent.Semaphore;
 final class RecordCopier {
     private static final int MAX_SEPARATE_RECORD_COUNT = 4;
     private static final int MAX_UNION_DEPENDENCY_COUNT = 100_000;
+    private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(125);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
     /** Bounds the heap that the unions take. */
     private final Semaphore unionPermits = new Semaphore(4);
@@ -46,6 +53,7 @@ final class RecordCopier {
     /** Records that agree on every value that they share. Those of two environments do not. */
     private static final class Union {
         final SortedMap<Key, Dependency> dependenciesByKey = new TreeMap<>(Key.ORDER);
+        final SortedSet<Long> includedDigests = new TreeSet<>();
 
         boolean canAdd(DependencyRecord record) {
             return dependenciesByKey.size() + record.getDependenciesCount()
@@ -59,6 +67,7 @@ final class RecordCopier {
         }
 
         void addRecord(DependencyRecord record) {
+            includedDigests.addAll(record.getIncludedDigestsList());
             record.getDependenciesList()
                     .forEach(
                             dependency -> dependenciesByKey.put(createKey(dependency), dependency));
@@ -67,6 +76,7 @@ final class RecordCopier {
         DependencyRecord createRecord() {
             return DependencyRecord.newBuilder()
                     .addAllDependencies(dependenciesByKey.values())
+                    .addAllIncludedDigests(includedDigests)
                     .build();
         }
 
@@ -136,21 +146,46 @@ final class RecordCopier {
     private static void addRecord(List<Union> unions, DependencyRecord record) {
         synchronized (unions) {
             Union union =
-                    unions.stream()
-                            .filter(other -> other.canAdd(record))
-                            .findFirst()
-                            .orElseGet(Union::new);
-            if (union.dependenciesByKey.isEmpty()) {
+                    unions.stream().filter(other -> other.canAdd(record)).findFirst().orElse(null);
+            if (union == null) {
+                union = new Union();
                 unions.add(union);
             }
             union.addRecord(record);
         }
     }
 
+    /** Also copies the records that it includes. */
     private DependencyRecord readRecord(DependencyRecordId id) throws IOException {
         String uri = formatUri(id);
-        return DependencyRecords.parseRecord(id, store.readBytes(uri))
-                .orElseThrow(() -> new ObjectChangedException(uri, null));
+        DependencyRecord record =
+                DependencyRecords.parseRecord(id, readUploadedBytes(uri))
+                        .orElseThrow(() -> new ObjectChangedException(uri, null));
+        for (long digest : record.getIncludedDigestsList().reversed()) {
+            if (!writtenDigests.contains(digest)) {
+                var _ = writeRecord(readRecord(id.toBuilder().setDigest(digest).build()));
+            }
+        }
+        return record;
+    }
+
+    /** A worker can report a result before it has uploaded the result's record. */
+    private byte[] readUploadedBytes(String uri) throws IOException {
+        for (Duration delay = FIRST_RETRY_DELAY; ; delay = delay.multipliedBy(2)) {
+            try {
+                return store.readBytes(uri);
+            } catch (ObjectNotFoundException e) {
+                if (delay.compareTo(MAX_RETRY_DELAY) > 0) {
+                    throw e;
+                }
+            }
+            try {
+                Thread.sleep(delay);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("interrupted while waiting for " + uri);
+            }
+        }
     }
 
     /** Returns the digest. Entries share the object, so this also replaces a damaged one. */

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordCopierTest {
     private final ObjectStore store = ObjectStores.createDefault();
@@ -115,6 +117,24 @@ class RecordCopierTest {
         store.deleteObject(formatUri(id));
 
         assertThat(saveEntry(List.of(id))).containsExactly(record);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void copiesTheIncludedRecords(int recordCount) throws Exception {
+        DependencyRecord block = createRecord(1, 100);
+        long blockDigest = storeRecord(block).getDigest();
+        List<DependencyRecordId> ids = new ArrayList<>();
+        for (int processId = 0; processId < recordCount; processId++) {
+            ids.add(
+                    storeRecord(
+                            createRecord(1, processId).toBuilder()
+                                    .addIncludedDigests(blockDigest)
+                                    .build()));
+        }
+
+        assertThat(saveEntry(ids).getFirst().getIncludedDigestsList()).containsExactly(blockDigest);
+        assertThat(readCachedRecord(blockDigest)).isEqualTo(block);
     }
 
     @Test

@@ -71,9 +71,19 @@ public final class DependencyDigester {
 
     /** Adds the current digest of {@code key}, or makes {@code dependencies} unproven. */
     public void addCurrentDigest(Dependencies dependencies, DependencyKey key) {
+        addCurrentDigest(dependencies, key, hashedPaths);
+    }
+
+    /** Makes {@code dependencies} unproven if one of them has changed. */
+    void verifyDigests(Dependencies dependencies) {
+        HashedPaths snapshot = hashedPaths.createSnapshot();
+        dependencies.listKeys().forEach(key -> addCurrentDigest(dependencies, key, snapshot));
+    }
+
+    private void addCurrentDigest(Dependencies dependencies, DependencyKey key, HashedPaths paths) {
         try {
             if (dependencies.isProven()) {
-                dependencies.addDigest(key, computeDigest(key));
+                dependencies.addDigest(key, computeDigest(key, paths));
             }
         } catch (IOException exception) {
             dependencies.markUnproven(describeFailure(key, exception));
@@ -105,6 +115,10 @@ public final class DependencyDigester {
     }
 
     public long computeDigest(DependencyKey key) throws IOException {
+        return computeDigest(key, hashedPaths);
+    }
+
+    private long computeDigest(DependencyKey key, HashedPaths paths) throws IOException {
         String name = key.name();
         try {
             return switch (key.kind()) {
@@ -116,7 +130,7 @@ public final class DependencyDigester {
                 case DEPENDENCY_KIND_PROPERTY ->
                         SecretDigests.digestValue(name, findPropertyOption(name));
                 case DEPENDENCY_KIND_JAR -> Hashing.xxh3_64().hashCharsToLong(jarSha256);
-                case DEPENDENCY_KIND_HASHED_PATH -> hashedPaths.digestPaths(name);
+                case DEPENDENCY_KIND_HASHED_PATH -> paths.digestPaths(name);
                 default -> digestPath(key.kind(), Path.of(name));
             };
         } catch (InvalidPathException exception) {

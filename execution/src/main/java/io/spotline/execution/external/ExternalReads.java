@@ -116,7 +116,7 @@ public final class ExternalReads {
                         Objects.requireNonNull(firstDigestsByKey.get(read.key)));
             }
         }
-        dependencies.listKeys().forEach(key -> digester.addCurrentDigest(dependencies, key));
+        digester.verifyDigests(dependencies);
         return dependencies;
     }
 

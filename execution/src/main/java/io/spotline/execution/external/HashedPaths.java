@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes an absent path, which can be a secret that a program has tested. A hash of 24 bits
@@ -19,7 +21,25 @@ final class HashedPaths {
     private record Listing(FileStatus status, Map<String, List<String>> namesByHash) {}
 
     /** A program looks up many absent names in one directory. */
-    private final Map<Path, Listing> listingsByDirectory = new ConcurrentHashMap<>();
+    private final Map<Path, Listing> listingsByDirectory;
+
+    /** Null unless this instance sees each directory as it was at its first lookup. */
+    private final @Nullable Map<Path, Map<String, List<String>>> snapshotsByDirectory;
+
+    HashedPaths() {
+        listingsByDirectory = new ConcurrentHashMap<>();
+        snapshotsByDirectory = null;
+    }
+
+    private HashedPaths(HashedPaths parent) {
+        listingsByDirectory = parent.listingsByDirectory;
+        snapshotsByDirectory = new HashMap<>();
+    }
+
+    /** Returns an instance for one thread and one pass, which examines each directory once. */
+    HashedPaths createSnapshot() {
+        return new HashedPaths(this);
+    }
 
     /** Returns the hash of each name below the last existing directory, then that directory. */
     static String encodePath(Path path) {
@@ -48,13 +68,25 @@ final class HashedPaths {
         for (String hash : encodedPath.substring(0, encodedPath.indexOf(':')).split(",", -1)) {
             List<Path> children = new ArrayList<>();
             for (Path directory : paths) {
-                groupNames(directory)
+                getNames(directory)
                         .getOrDefault(hash, List.of())
                         .forEach(name -> children.add(directory.resolve(name)));
             }
             paths = children;
         }
         return paths;
+    }
+
+    private Map<String, List<String>> getNames(Path directory) throws IOException {
+        if (snapshotsByDirectory == null) {
+            return groupNames(directory);
+        }
+        Map<String, List<String>> names = snapshotsByDirectory.get(directory);
+        if (names == null) {
+            names = groupNames(directory);
+            snapshotsByDirectory.put(directory, names);
+        }
+        return names;
     }
 
     /** Nothing can be found in a directory without the permission to search it. */

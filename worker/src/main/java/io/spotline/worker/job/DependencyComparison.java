@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Answers one {@code DependencyCheck}. It reads the distinct records concurrently, and compares
@@ -36,8 +37,10 @@ final class DependencyComparison {
 
     private final DependencyDigester digester;
     private final Function<DependencyRecordId, Optional<DependencyRecord>> readRecord;
-    private final Map<Dependency, Optional<String>> differencesByDependency =
+    private final Map<Dependency, CompletableFuture<Optional<String>>> differencesByDependency =
             new ConcurrentHashMap<>();
+    private final Map<DependencyRecordId, CompletableFuture<Optional<Difference>>>
+            comparisonsByBlockId = new ConcurrentHashMap<>();
 
     DependencyComparison(
             DependencyDigester digester,
@@ -128,7 +131,22 @@ final class DependencyComparison {
         return dependencies.stream()
                 .flatMap(dependency -> compareDependency(dependency).stream())
                 .findFirst()
+                .or(() -> compareIncludedRecords(id, record.get()))
                 .map(description -> new Difference(description, findEnvironment(dependencies)));
+    }
+
+    /** Starts with the newest block, so that concurrent comparisons read different ones. */
+    private Optional<String> compareIncludedRecords(
+            DependencyRecordId id, DependencyRecord record) {
+        return record.getIncludedDigestsList().reversed().stream()
+                .map(digest -> id.toBuilder().setDigest(digest).build())
+                .flatMap(blockId -> compareBlock(blockId).stream())
+                .findFirst()
+                .map(Difference::description);
+    }
+
+    private Optional<Difference> compareBlock(DependencyRecordId id) {
+        return compareOnce(comparisonsByBlockId, id, () -> compareRecord(id));
     }
 
     private static Optional<Long> findEnvironment(List<Dependency> dependencies) {
@@ -142,13 +160,20 @@ final class DependencyComparison {
         if (differencesByDependency.size() > MAX_MEMOIZED_COUNT) {
             differencesByDependency.clear();
         }
-        // Not computeIfAbsent, which would block other keys while a large file is read.
-        return Optional.ofNullable(differencesByDependency.get(dependency))
-                .orElseGet(
-                        () -> {
-                            Optional<String> difference = digester.findDifference(dependency);
-                            differencesByDependency.put(dependency, difference);
-                            return difference;
-                        });
+        return compareOnce(
+                differencesByDependency, dependency, () -> digester.findDifference(dependency));
+    }
+
+    /**
+     * Compares outside computeIfAbsent, which would block other keys while a large file is read.
+     */
+    private static <K, V> V compareOnce(
+            Map<K, CompletableFuture<V>> resultsByKey, K key, Supplier<V> comparison) {
+        CompletableFuture<V> result = new CompletableFuture<>();
+        CompletableFuture<V> earlierResult = resultsByKey.putIfAbsent(key, result);
+        return (earlierResult != null
+                        ? earlierResult
+                        : result.completeAsync(comparison, Runnable::run))
+                .join();
     }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,11 +30,17 @@ public final class DependencyStore {
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
+    private static final int MAX_BACKGROUND_UPLOAD_COUNT = 64;
+
     private final WorkerLoop loop;
     private final StoreClient store;
     private final JobDefinition job;
     private final Map<DependencyRecordId, CompletableFuture<Boolean>> uploadsById =
             new ConcurrentHashMap<>();
+    private final Map<DependencyRecordId, DependencyRecordId> shortenedIdsByWholeId =
+            new ConcurrentHashMap<>();
+    private final RecordBlocks blocks = new RecordBlocks();
+    private final Semaphore backgroundPermits = new Semaphore(MAX_BACKGROUND_UPLOAD_COUNT);
     private final DependencyDigester taskDigester;
     private volatile boolean isEnded;
 
@@ -55,18 +62,43 @@ public final class DependencyStore {
         return taskDigester;
     }
 
-    /** Uploads each distinct record once. After the timeout, that continues in the background. */
+    /**
+     * Uploads each distinct record once, and waits for that unless it is one of a long series.
+     * After the timeout, the upload continues in the background.
+     */
     public DependencyRecordId storeRecord(DependencyRecord record) {
+        DependencyRecordId id = DependencyRecords.createId(job.getJobId(), record.toByteArray());
+        if (uploadsById.containsKey(id) || !blocks.countInSeries(record)) {
+            return uploadRecord(record, /* mayReturnEarly= */ false);
+        }
+        DependencyRecordId shortenedId = shortenedIdsByWholeId.get(id);
+        if (shortenedId == null) {
+            shortenedId =
+                    uploadRecord(
+                            blocks.shortenRecord(
+                                    record,
+                                    block -> uploadRecord(block, /* mayReturnEarly= */ true)),
+                            /* mayReturnEarly= */ true);
+            shortenedIdsByWholeId.put(id, shortenedId);
+        }
+        return shortenedId;
+    }
+
+    private DependencyRecordId uploadRecord(DependencyRecord record, boolean mayReturnEarly) {
         byte[] bytes = record.toByteArray();
         DependencyRecordId id = DependencyRecords.createId(job.getJobId(), bytes);
         CompletableFuture<Boolean> upload = new CompletableFuture<>();
         CompletableFuture<Boolean> earlierUpload = uploadsById.putIfAbsent(id, upload);
-        if (earlierUpload == null) {
-            startUpload(id, bytes, upload);
-            upload.completeOnTimeout(false, UPLOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
-        } else {
+        if (earlierUpload != null) {
             earlierUpload.join();
+            return id;
+        }
+        startUpload(id, bytes, upload);
+        var _ = upload.completeOnTimeout(false, UPLOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        if (mayReturnEarly && backgroundPermits.tryAcquire()) {
+            var _ = upload.thenRun(backgroundPermits::release);
+        } else {
+            upload.join();
         }
         return id;
     }

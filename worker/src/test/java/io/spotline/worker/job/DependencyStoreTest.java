@@ -18,6 +18,7 @@ import io.spotline.worker.store.StoreClient;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +72,38 @@ class DependencyStoreTest {
         Files.writeString(getRecordFile(summary.getRecordIds(0)), "");
 
         assertThat(findDifference(summary)).contains("missing or damaged");
+    }
+
+    @Test
+    void storesGrowingRecordsInLinearSpaceAndMissesNoneOfTheirFiles() throws Exception {
+        int taskCount = 400;
+        Dependencies lookups = new Dependencies();
+        List<DependencyRecordId> ids = new ArrayList<>();
+        for (int index = 0; index < taskCount; index++) {
+            String path = panel.resolveSibling("override-" + index).toString();
+            dependencyStore
+                    .getDigester()
+                    .addCurrentDigest(lookups, new DependencyKey(DEPENDENCY_KIND_CONTENT, path));
+            ids.add(dependencyStore.storeRecord(lookups.createRecord()));
+        }
+        DependencySummary last = DependencySummary.newBuilder().addRecordIds(ids.getLast()).build();
+        Conditions.waitUntil(
+                "the records are stored",
+                () ->
+                        ids.stream().map(this::getRecordFile).allMatch(Files::exists)
+                                && findDifference(last).isEmpty());
+
+        long byteCount = 0;
+        for (DependencyRecordId id : ids) {
+            byteCount += Files.size(getRecordFile(id));
+        }
+        // Whole records would have taskCount / 2 times the size of the last one.
+        assertThat(byteCount).isLessThan(25L * lookups.createRecord().getSerializedSize());
+        for (int index = 0; index < taskCount; index += 21) {
+            Path file = Files.writeString(panel.resolveSibling("override-" + index), "1");
+            assertThat(findDifference(last)).contains(file + " has changed");
+            Files.delete(file);
+        }
     }
 
     private DependencySummary recordTask(String panelContent) throws Exception {
