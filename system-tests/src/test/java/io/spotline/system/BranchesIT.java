@@ -20,6 +20,7 @@ import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.output.OutputReader;
 import io.spotline.system.jobs.SampleBranchesJob;
+import io.spotline.system.jobs.SharedTableJob;
 import io.spotline.testsupport.TestEnvironments;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -249,6 +250,36 @@ class BranchesIT {
 
             assertThat(cluster.awaitState(jobId, expectedState).getFailedBranchesCount())
                     .isEqualTo(expectedState.equals(JobStates.COMPLETED) ? 1 : 0);
+        }
+    }
+
+    @Test
+    void excludesNoBranchForATableThatIsTruncatedBeforeTheLossOfAllWorkers() throws Exception {
+        Path table = Files.writeString(directory.resolve("table"), "first\nsecond\n");
+        try (TestCluster cluster = new TestCluster(directory, "truncatedTable")) {
+            cluster.holdStage(0);
+            String jobId =
+                    cluster.submitJob(
+                            SharedTableJob.class,
+                            Map.of("table", table.toString()),
+                            TestCluster.OUTPUT_URI,
+                            JobOptions.newBuilder().setMaxFailedBranchCount(1).build());
+            cluster.awaitReport(
+                    jobId,
+                    "the first branch has completed",
+                    job -> job.getBranchCounts().getCompletedCount() == 1);
+            cluster.revokeWorkers();
+            Files.writeString(table, "first\n");
+            cluster.releaseStage(0);
+            cluster.startWorkers();
+
+            JobReport report =
+                    cluster.awaitReport(
+                            jobId,
+                            "the job has ended",
+                            job -> JobStates.isTerminal(job.getState()));
+            assertThat(report.getState()).isEqualTo(JobStates.FAILED);
+            assertThat(report.getFailure().getMessage()).contains(table + " has shrunk");
         }
     }
 

@@ -29,7 +29,7 @@ public final class FailureEvidence {
                 new OperatorKey(task.getTask().getBranch().getTemplateIndex(), operatorName);
         FaultLog earlierLog = lastLogsByOperator.put(key, log);
         if (earlierLog != null && earlierLog.observesResults() && earlierDoubt.isEmpty()) {
-            earlierDoubt = earlierLog.findDoubt(getControl(key));
+            earlierDoubt = findDoubt(key, earlierLog);
         }
     }
 
@@ -40,14 +40,24 @@ public final class FailureEvidence {
                         lastLogsByOperator.entrySet().stream()
                                 .flatMap(
                                         entry ->
-                                                entry
-                                                        .getValue()
-                                                        .findDoubt(getControl(entry.getKey()))
+                                                findDoubt(entry.getKey(), entry.getValue())
                                                         .stream())
                                 .findFirst());
     }
 
+    private Optional<String> findDoubt(OperatorKey key, FaultLog log) {
+        return log.findDoubt(getControl(key))
+                .or(() -> log.findTruncation(task.getTask().getControlFilesList()));
+    }
+
     synchronized void recordSuccess() {
+        if (task.getTask().getReportsControlFiles()) {
+            task.getEnvironment()
+                    .recordControlFiles(
+                            lastLogsByOperator.values().stream()
+                                    .flatMap(log -> log.listControlFiles().stream())
+                                    .toList());
+        }
         lastLogsByOperator.forEach(
                 (key, log) -> getControls().put(key, log.createBaseline(getControl(key))));
     }

@@ -6,6 +6,7 @@ import io.spotline.format.partition.Compression;
 import io.spotline.format.source.SourceEnvironment;
 import io.spotline.protocol.DependencyRecords;
 import io.spotline.protocol.message.CommandUsage;
+import io.spotline.protocol.message.ControlFile;
 import io.spotline.protocol.message.DependencyRecord;
 import io.spotline.protocol.message.DependencyRecordId;
 import java.io.IOException;
@@ -113,6 +114,9 @@ public interface TaskEnvironment extends SourceEnvironment {
 
     /** Called after each process of a command, on any thread. */
     default void recordCommandUsage(CommandUsage usage) {}
+
+    /** Called after a success, if the task has {@code reports_control_files}. */
+    default void recordControlFiles(List<ControlFile> files) {}
 
     /** Returns a stream whose lines go to the job's log, as those of the program {@code source}. */
     default OutputStream openLog(String source) {

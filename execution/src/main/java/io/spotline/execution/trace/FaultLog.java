@@ -1,11 +1,16 @@
 package io.spotline.execution.trace;
 
 import io.spotline.execution.external.FileStatus;
+import io.spotline.protocol.message.ControlFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,6 +35,10 @@ import org.jspecify.annotations.Nullable;
 public final class FaultLog {
     private static final int MAX_PATH_COUNT = 100_000;
     private static final int MAX_DESCRIBED_EVENT_COUNT = 3;
+    private static final int MAX_CONTROL_FILE_COUNT = 500;
+
+    /** Covers a file system's coarse times, and the skew of synchronized clocks. */
+    private static final Duration MAX_CLOCK_ERROR = Duration.ofSeconds(5);
 
     /** A runtime throws these for its own limit, or from its caches, without a failed call. */
     private static final Pattern RUNTIME_ERROR_TYPE =
@@ -39,6 +48,7 @@ public final class FaultLog {
     final MissingFiles missingFiles = new MissingFiles();
     private final Path ownDirectory;
     private final boolean observesResults;
+    private final Instant startTime = Instant.now();
     private final Map<Path, FileStatus> firstStatusesByPath = new HashMap<>();
     private final Set<Path> writtenPaths = new HashSet<>();
     private final Set<Path> listedDirectories = new HashSet<>();
@@ -120,6 +130,44 @@ public final class FaultLog {
                 });
         return new Baseline(
                 new HashMap<>(countsByEvent), statuses, readErrorText.get(), usesServer);
+    }
+
+    /** Returns the largest files that the command has read, for workers without a baseline. */
+    public synchronized List<ControlFile> listControlFiles() {
+        return firstStatusesByPath.entrySet().stream()
+                .filter(
+                        entry ->
+                                entry.getValue().isRegularFile()
+                                        && !writtenPaths.contains(entry.getKey()))
+                // Each machine generates some of these at its start.
+                .filter(entry -> !entry.getKey().startsWith("/etc"))
+                .map(
+                        entry ->
+                                ControlFile.newBuilder()
+                                        .setPath(entry.getKey().toString())
+                                        .setSizeBytes(entry.getValue().size())
+                                        .setObservationEpochMillis(startTime.toEpochMilli())
+                                        .build())
+                .sorted(Comparator.comparingLong(ControlFile::getSizeBytes).reversed())
+                .limit(MAX_CONTROL_FILE_COUNT)
+                .toList();
+    }
+
+    /** A smaller file that is older than the observation is this machine's own version. */
+    public synchronized Optional<String> findTruncation(List<ControlFile> controlFiles) {
+        for (ControlFile file : controlFiles) {
+            Path path = Path.of(file.getPath());
+            FileStatus status = firstStatusesByPath.get(path);
+            if (status != null
+                    && status.isRegularFile()
+                    && !writtenPaths.contains(path)
+                    && status.size() < file.getSizeBytes()
+                    && status.changeTime().plus(MAX_CLOCK_ERROR).toEpochMilli()
+                            >= file.getObservationEpochMillis()) {
+                return Optional.of(path + " has shrunk since its command succeeded");
+            }
+        }
+        return Optional.empty();
     }
 
     private String describeEvents(Baseline baseline) {

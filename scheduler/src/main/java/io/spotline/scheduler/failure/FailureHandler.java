@@ -307,6 +307,7 @@ public final class FailureHandler {
                 && stage.job.branches.mayExcludeBranch(stage)
                 && (result.getCommandsCount() > 0 || result.getPartition().getRawBytes() > 0)) {
             stage.branch.scatter.controls.recordSuccess(stage, worker, outbox.getNowMicros());
+            stage.branch.scatter.controls.recordFiles(stage, result.getControlFilesList());
         }
     }
 

@@ -4,6 +4,7 @@ import io.spotline.plan.Positions;
 import io.spotline.plan.SourceSplits;
 import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.AttemptPieces;
+import io.spotline.protocol.message.ControlFile;
 import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.LocationUpdate;
 import io.spotline.protocol.message.RunningTask;
@@ -23,6 +24,7 @@ import io.spotline.scheduler.model.Resources;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.Task;
 import io.spotline.scheduler.model.WorkerState;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -94,9 +96,12 @@ public final class Attempts {
                                 (stage.isCompleted() ? REBUILD_PRIORITY : 0)
                                         // The tasks of branches start in the order of their leases.
                                         + (stage.branch == null ? stage.getOrderRank() : 0));
-        if (stage.job.branches.mayExcludeBranch(stage)) {
-            spec.setMayExcludeBranch(true)
-                    .setDiagnosesFailure(task.failures != null && task.failures.defectCount > 0);
+        if (stage.branch != null && stage.job.branches.mayExcludeBranch(stage)) {
+            Collection<ControlFile> files = stage.branch.scatter.controls.getFiles(stage);
+            spec.setMayExcludeBranch(true).setReportsControlFiles(files.isEmpty());
+            if (task.failures != null && task.failures.defectCount > 0) {
+                spec.setDiagnosesFailure(true).addAllControlFiles(files);
+            }
         }
         stage.inputEdges.describeInputs(task, spec);
         if (task.awaitsScan() && SourceSplits.canScanAhead(stage.plan.getSource(), task.index)) {

@@ -1,9 +1,15 @@
 package io.spotline.scheduler.model;
 
+import io.spotline.protocol.message.ControlFile;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -14,6 +20,9 @@ public final class BranchControls {
     /** The time of the first success, by the index of the template stage and by worker id. */
     private final Map<Integer, Map<Long, Long>> successMicrosByPlanIndex = new HashMap<>();
 
+    /** The files of the first successes, by the index of the template stage and by path. */
+    private final Map<Integer, Map<String, ControlFile>> filesByPlanIndex = new HashMap<>();
+
     /** The failed tasks whose stages have no control yet. */
     private final Set<Task> waitingTasks = new LinkedHashSet<>();
 
@@ -22,6 +31,23 @@ public final class BranchControls {
                 .computeIfAbsent(stage.planIndex, _ -> new HashMap<>())
                 .putIfAbsent(worker.id, nowMicros);
         waitingTasks.removeIf(task -> task.stage.planIndex == stage.planIndex);
+    }
+
+    /** Keeps the largest version of each file, since a task can succeed with a truncated one. */
+    public void recordFiles(StageRun stage, List<ControlFile> files) {
+        for (ControlFile file : files) {
+            filesByPlanIndex
+                    .computeIfAbsent(stage.planIndex, _ -> new TreeMap<>())
+                    .merge(
+                            file.getPath(),
+                            file,
+                            BinaryOperator.maxBy(
+                                    Comparator.comparingLong(ControlFile::getSizeBytes)));
+        }
+    }
+
+    public Collection<ControlFile> getFiles(StageRun stage) {
+        return filesByPlanIndex.getOrDefault(stage.planIndex, Map.of()).values();
     }
 
     /** Returns whether {@code stage} has succeeded in any branch until {@code maxMicros}. */

@@ -13,6 +13,7 @@ import io.spotline.format.source.InputAnnotations;
 import io.spotline.format.source.ScanRelay;
 import io.spotline.protocol.CommandUsages;
 import io.spotline.protocol.message.CommandUsage;
+import io.spotline.protocol.message.ControlFile;
 import io.spotline.protocol.message.DependencyRecord;
 import io.spotline.protocol.message.DependencyRecordId;
 import io.spotline.protocol.message.FailureKind;
@@ -58,6 +59,7 @@ final class AttemptEnvironment implements TaskEnvironment {
     private final Set<Path> directories = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable Path scratchDirectory;
+    private volatile List<ControlFile> controlFiles = List.of();
 
     AttemptEnvironment(
             TaskServices services,
@@ -199,6 +201,15 @@ final class AttemptEnvironment implements TaskEnvironment {
     @Override
     public void recordCommandUsage(CommandUsage usage) {
         commandUsages.addUsage(usage);
+    }
+
+    @Override
+    public void recordControlFiles(List<ControlFile> files) {
+        controlFiles = files;
+    }
+
+    List<ControlFile> getControlFiles() {
+        return controlFiles;
     }
 
     List<CommandUsage> listCommandUsages() {

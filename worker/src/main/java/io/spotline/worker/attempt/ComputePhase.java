@@ -208,7 +208,11 @@ final class ComputePhase implements PieceExchange.Listener {
                 .setStoreWaitMicros(storeWaitMicros)
                 .setRunningMicros(threadTime.runningMicros() - storeWaitMicros)
                 .setUserCpuMicros(threadTime.userCpuMicros())
-                .addAllCommands(listCommandUsages());
+                .addAllCommands(listCommandUsages())
+                .addAllControlFiles(
+                        computeEnvironment == null
+                                ? List.of()
+                                : computeEnvironment.getControlFiles());
     }
 
     void describeRange(RunningTask.Builder task) {
