@@ -224,7 +224,7 @@ final class SchedulerComponents {
         verifier = new DeterminismVerifier(fleet, progress, catalog, outbox);
         LeaseManager leases = new LeaseManager(fleet, attempts, failures, verifier, outbox);
         repeater = new CommandRepeater(fleet, attempts, leases, outbox);
-        AttemptClassifier classifier = new AttemptClassifier(attempts, copyCosts, outbox);
+        AttemptClassifier classifier = new AttemptClassifier(fleet, attempts, copyCosts, outbox);
         rangeAssigner = new RangeAssigner(fleet, leases, divisions);
         dispatcher = new TaskDispatcher(fleet, leases, copyCosts, outbox);
         gapDispatcher = new GapDispatcher(fleet, leases, divisions, outbox);

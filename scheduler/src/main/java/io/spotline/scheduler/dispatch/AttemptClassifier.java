@@ -4,6 +4,7 @@ import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.estimate.DivisionCost;
 import io.spotline.scheduler.lineage.Attempts;
 import io.spotline.scheduler.model.Attempt;
+import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.Outbox;
 import io.spotline.scheduler.model.StageResults;
 import io.spotline.scheduler.model.StageRun;
@@ -65,11 +66,14 @@ public final class AttemptClassifier {
         HANGING
     }
 
+    private final Fleet fleet;
     private final Attempts attempts;
     private final CopyCostEstimator copyCosts;
     private final Outbox outbox;
 
-    public AttemptClassifier(Attempts attempts, CopyCostEstimator copyCosts, Outbox outbox) {
+    public AttemptClassifier(
+            Fleet fleet, Attempts attempts, CopyCostEstimator copyCosts, Outbox outbox) {
+        this.fleet = fleet;
         this.attempts = attempts;
         this.copyCosts = copyCosts;
         this.outbox = outbox;
@@ -124,6 +128,8 @@ public final class AttemptClassifier {
     /** Returns whether a split is expected to relieve {@code attempt}, which has reported. */
     public boolean isWorthDividing(Attempt attempt) {
         return attempt.forecast.divisibleCount > 0
+                && !ShortTaskRule.postponesSplit(
+                        attempt, fleet.getWorkerCount(), outbox.getNowMicros())
                 && isWorthDividing(attempt.task, (double) attempt.task.estimateMicros());
     }
 

@@ -25,7 +25,7 @@ class PartSizeTest {
     @BeforeEach
     void startOnlyTask() {
         original = cluster.startKeyedTask(400, PolicyKind.LINEAGE);
-        cluster.advanceTime(300_000);
+        cluster.advanceTime(400_000);
     }
 
     /** Returns the split request that follows the report. */
