@@ -169,3 +169,8 @@ So this needs one `crash` night on 400 workers, with a profile of a few workers 
 ## 12. What does the tunnel cost a busy core per packet, per byte and per connection?
 
 The transport's design depends on which of them dominates, and on whether socket options change that. Loopback has no tunnel. Eight one-core machines without the product answer it.
+
+## 13. Do the probes of links and disks find real degraded machines, and a real split?
+
+They were developed in the simulator and in network namespaces, where a slow link costs no CPU time and no disk is throttled by its host. The targets name 200 workers, which read through stripes.
+So this repeats the degraded fleet and the split of release 0.5.0, early enough to change the design.
