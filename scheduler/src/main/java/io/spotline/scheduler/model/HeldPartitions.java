@@ -30,7 +30,8 @@ public final class HeldPartitions implements Iterable<Partition> {
 
     /** Call after the worker has ceased to hold a partition. Takes amortized constant time. */
     void recordRemoval() {
-        if (2 * ++staleEntryCount > entries.size()) {
+        // A stale entry keeps the objects of an unloaded stage alive.
+        if (8 * ++staleEntryCount > entries.size()) {
             compactEntries();
         }
     }

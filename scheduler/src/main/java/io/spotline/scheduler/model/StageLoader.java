@@ -32,7 +32,7 @@ public final class StageLoader {
     /** The packed record of a branch's completed stage. */
     private @Nullable StageCompleted completion;
 
-    /** Null unless the stage is completed and unloaded. */
+    /** Null until the completed stage is first unloaded. */
     private @Nullable TaskStatistics statistics;
 
     private boolean lacksSourceTasks;
@@ -90,7 +90,6 @@ public final class StageLoader {
             return stage;
         }
         isLoaded = true;
-        statistics = null;
         if (lacksSourceTasks) {
             stage.plan = stage.job.branches.createStagePlan(stage.index);
             lacksSourceTasks = false;
