@@ -410,16 +410,17 @@ public final class Worker implements AutoCloseable {
             if (unreportedCrash != null) {
                 registration.setCrash(unreportedCrash);
             }
-            deleteExcessPartitions();
+            deleteExcessPartitions(completedStages);
 
             dispatcher.describeState(registration, completedStages);
             return registration;
         }
 
         /** The leader rebuilds them. An oversized registration would be repeated without end. */
-        private void deleteExcessPartitions() {
+        private void deleteExcessPartitions(List<CompletedStages> completedStages) {
             List<PartitionId> excessIds =
-                    Inventories.listExcessPartitions(partitions.listPartitions()).stream()
+                    Inventories.listExcessPartitions(partitions.listPartitions(), completedStages)
+                            .stream()
                             .map(info -> PartitionId.fromKey(info.getKey()))
                             .toList();
             if (!excessIds.isEmpty()) {

@@ -7,25 +7,35 @@ import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.StageInventory;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Shortens a registration by what the new leader already knows from the replicated records. */
 public final class Inventories {
     /** Leaves room for the registration's other fields. */
     private static final int MAX_INVENTORY_BYTES = MessageCodec.MAX_FRAME_BYTES - (4 << 20);
 
+    /** The size of a {@link StageInventory} with one row. */
+    private static final int MAX_ROW_BYTES = 40;
+
     private Inventories() {}
 
     /** Returns the tail of {@code partitions} without which a registration fits in one message. */
-    public static List<PartitionInfo> listExcessPartitions(List<PartitionInfo> partitions) {
+    public static List<PartitionInfo> listExcessPartitions(
+            List<PartitionInfo> partitions, List<CompletedStages> completedStages) {
+        Predicate<PartitionInfo> isRecorded = createCompletionTest(completedStages);
         long inventoryBytes = 0;
         for (int index = 0; index < partitions.size(); index++) {
+            PartitionInfo info = partitions.get(index);
             inventoryBytes +=
-                    CodedOutputStream.computeMessageSize(
-                            Registration.PARTITIONS_FIELD_NUMBER, partitions.get(index));
+                    !isRecorded.test(info)
+                            ? measureInfo(info)
+                            : isRow(info) ? MAX_ROW_BYTES : measureInfo(removeSideOutput(info));
             if (inventoryBytes > MAX_INVENTORY_BYTES) {
                 return partitions.subList(index, partitions.size());
             }
@@ -33,68 +43,78 @@ public final class Inventories {
         return List.of();
     }
 
+    private static int measureInfo(PartitionInfo info) {
+        return CodedOutputStream.computeMessageSize(Registration.PARTITIONS_FIELD_NUMBER, info);
+    }
+
     /** Returns the completed stages of the jobs that have not ended, for an invitation. */
     public static List<CompletedStages> listCompletedStages(Iterable<MetadataRecord> records) {
-        Map<Long, CompletedStages.Builder> stagesByJobId = new LinkedHashMap<>();
-        for (MetadataRecord record : records) {
-            if (record.hasStageCompleted()) {
-                stagesByJobId
-                        .computeIfAbsent(
-                                record.getJobId(),
-                                jobId -> CompletedStages.newBuilder().setJobId(jobId))
-                        .addStageIndexes(record.getStageCompleted().getStageIndex());
-            } else if (record.hasJobEnded()) {
-                stagesByJobId.remove(record.getJobId());
-            }
-        }
-        return stagesByJobId.values().stream().map(CompletedStages.Builder::build).toList();
+        CompletedStageIndexes indexes = new CompletedStageIndexes();
+        records.forEach(indexes::addRecord);
+        return indexes.listStages();
     }
 
     /**
-     * Adds {@code partitions} to {@code registration}. Those of {@code completedStages} become rows
-     * of a {@link StageInventory}, unless they are pieces or runs, or have an object id, which the
-     * leader may not know.
+     * Adds {@code partitions} to {@code registration}. Those of {@code completedStages}, other than
+     * pieces, become rows of a {@link StageInventory}. Runs, and files with an object id that the
+     * leader may not know, lose only their side output.
      */
     public static void addPartitions(
             Registration.Builder registration,
             Iterable<PartitionInfo> partitions,
             List<CompletedStages> completedStages) {
-        Map<Long, StageInventory.@Nullable Builder[]> inventoriesByJobId = new LinkedHashMap<>();
-        completedStages.forEach(
-                job -> inventoriesByJobId.put(job.getJobId(), createInventories(job)));
+        Predicate<PartitionInfo> isRecorded = createCompletionTest(completedStages);
+        Map<Long, Map<Integer, StageInventory.Builder>> inventoriesByJobId = new LinkedHashMap<>();
         for (PartitionInfo info : partitions) {
             PartitionKey key = info.getKey();
-            StageInventory.@Nullable Builder[] inventories = inventoriesByJobId.get(key.getJobId());
-            StageInventory.Builder inventory =
-                    inventories != null && key.getStageIndex() < inventories.length
-                            ? inventories[key.getStageIndex()]
-                            : null;
-            if (inventory == null
-                    || info.getObjectId() != 0
-                    || key.getPieceId() != 0
-                    || key.getRunId() != 0) {
+            if (!isRecorded.test(info)) {
                 registration.addPartitions(info);
+            } else if (!isRow(info)) {
+                registration.addPartitions(removeSideOutput(info));
             } else {
-                inventory.addPartitionIndexes(key.getPartitionIndex()).addDigests(info.getDigest());
+                inventoriesByJobId
+                        .computeIfAbsent(key.getJobId(), _ -> new TreeMap<>())
+                        .computeIfAbsent(
+                                key.getStageIndex(),
+                                index ->
+                                        StageInventory.newBuilder()
+                                                .setJobId(key.getJobId())
+                                                .setStageIndex(index))
+                        .addPartitionIndexes(key.getPartitionIndex())
+                        .addDigests(info.getDigest());
             }
         }
-        for (StageInventory.@Nullable Builder[] inventories : inventoriesByJobId.values()) {
-            for (StageInventory.Builder inventory : inventories) {
-                if (inventory != null && inventory.getDigestsCount() > 0) {
-                    registration.addStageInventories(inventory);
-                }
-            }
-        }
+        inventoriesByJobId
+                .values()
+                .forEach(
+                        inventories ->
+                                inventories.values().forEach(registration::addStageInventories));
     }
 
-    /** Returns an empty inventory at the index of each completed stage. */
-    private static StageInventory.@Nullable Builder[] createInventories(CompletedStages job) {
-        int stageCount = 1 + job.getStageIndexesList().stream().reduce(-1, Math::max);
-        StageInventory.@Nullable Builder[] inventories = new StageInventory.Builder[stageCount];
-        for (int stageIndex : job.getStageIndexesList()) {
-            inventories[stageIndex] =
-                    StageInventory.newBuilder().setJobId(job.getJobId()).setStageIndex(stageIndex);
+    /**
+     * The test holds for the files that the completion records of {@code completedStages} describe.
+     */
+    private static Predicate<PartitionInfo> createCompletionTest(
+            List<CompletedStages> completedStages) {
+        Map<Long, BitSet> indexesByJobId = new HashMap<>();
+        for (CompletedStages job : completedStages) {
+            job.getStageIndexesList()
+                    .forEach(
+                            indexesByJobId.computeIfAbsent(job.getJobId(), _ -> new BitSet())::set);
         }
-        return inventories;
+        return info -> {
+            BitSet indexes = indexesByJobId.get(info.getKey().getJobId());
+            return indexes != null
+                    && indexes.get(info.getKey().getStageIndex())
+                    && info.getKey().getPieceId() == 0;
+        };
+    }
+
+    private static boolean isRow(PartitionInfo info) {
+        return info.getObjectId() == 0 && info.getKey().getRunId() == 0;
+    }
+
+    private static PartitionInfo removeSideOutput(PartitionInfo info) {
+        return info.hasSideOutput() ? info.toBuilder().clearSideOutput().build() : info;
     }
 }

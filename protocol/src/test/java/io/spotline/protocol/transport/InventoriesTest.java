@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InventoriesTest {
     private static final CompletedStages COMPLETED_STAGES =
@@ -29,13 +31,32 @@ class InventoriesTest {
                         .build();
         List<PartitionInfo> partitions = Collections.nCopies(4_000_000, partition);
 
-        int keptCount = partitions.size() - Inventories.listExcessPartitions(partitions).size();
+        int keptCount =
+                partitions.size() - Inventories.listExcessPartitions(partitions, List.of()).size();
 
         Registration.Builder registration = Registration.newBuilder();
         Inventories.addPartitions(registration, partitions.subList(0, keptCount), List.of());
         assertThat(registration.build().getSerializedSize())
                 .isBetween(MessageCodec.MAX_FRAME_BYTES / 10 * 9, MessageCodec.MAX_FRAME_BYTES);
-        assertThat(Inventories.listExcessPartitions(partitions.subList(0, keptCount))).isEmpty();
+        assertThat(Inventories.listExcessPartitions(partitions.subList(0, keptCount), List.of()))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 9})
+    void keepsThePartitionsOfCompletedStagesWhateverTheirCounters(long objectId) {
+        PartitionInfo.Builder partition = createInfo(7, 1, objectId).toBuilder();
+        for (int index = 0; index < 1000; index++) {
+            partition.getSideOutputBuilder().putCounters("reads_with_length_" + index, 1);
+        }
+        List<PartitionInfo> partitions = Collections.nCopies(100_000, partition.build());
+        Registration.Builder registration = Registration.newBuilder();
+
+        Inventories.addPartitions(registration, partitions, List.of(COMPLETED_STAGES));
+
+        assertThat(Inventories.listExcessPartitions(partitions, List.of(COMPLETED_STAGES)).size())
+                .isZero();
+        assertThat(registration.build().getSerializedSize()).isLessThan(40 * partitions.size());
     }
 
     @Test
