@@ -1,7 +1,9 @@
 package io.spotline.coordinator.submission;
 
+import io.spotline.plan.GraphSources;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.RecordOutcome;
+import io.spotline.protocol.message.Source;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +16,7 @@ import java.util.function.Supplier;
  * of the decision log holds. See journal/bugs/queued-plans-exhaust-the-heap.md. Thread-safe.
  */
 public final class UnfinishedPlans {
-    /** A plan takes up to six times its encoded size on the leader's heap. */
+    /** A plan takes about four times its counted size on the leader's heap. */
     private static final long MAX_TOTAL_BYTES = 192 << 20;
 
     /** Large plans leave room for the small jobs of other users. */
@@ -25,6 +27,10 @@ public final class UnfinishedPlans {
     // The leader creates the stages and splits outside branches for each job at once.
     private static final int STAGE_BYTES = 1000;
     private static final int SPLIT_BYTES = 100;
+
+    // Small messages take more heap for each encoded byte.
+    private static final int BRANCH_BYTES = 100;
+    private static final int RANGE_TASK_BYTES = 10;
 
     /** Commits one submission, and returns once the state has it. */
     @FunctionalInterface
@@ -80,6 +86,11 @@ public final class UnfinishedPlans {
     private static long measurePlan(JobSubmitted submission) {
         return submission.getSerializedSize()
                 + (long) STAGE_BYTES * submission.getGraph().getStagesCount()
+                + (long) BRANCH_BYTES * submission.getGraph().getBranchesCount()
+                + RANGE_TASK_BYTES
+                        * GraphSources.streamSources(submission.getGraph())
+                                .mapToLong(Source::getTasksCount)
+                                .sum()
                 + SPLIT_BYTES * PlanLimits.countSharedSplits(submission.getGraph());
     }
 }
