@@ -209,19 +209,27 @@ public final class Aggregation<K, T, P, R> {
         return createPartial == null ? (P) record : requireRecord(createPartial.apply(record));
     }
 
+    /** The fold must be a {@link Fold.Top}. */
+    @SuppressWarnings("unchecked")
+    SpillingTop<P> createSpillingTop(OperatorContext context) {
+        return new SpillingTop<>(
+                context.task(), (Fold.Top<P>) (Object) fold, partialType, getPartialCodec.get());
+    }
+
     private <V> KeyedStep foldInput(
             OperatorContext context,
             KeyedInput<K, V> input,
             @Nullable Function<? super V, ? extends P> convert,
             Operator<R> output) {
+        Fold<P, ?> reducer = fold instanceof Fold.Top ? createSpillingTop(context) : fold;
         return context.specializeTemplate(
                 FoldStep.class,
                 context,
                 input,
                 input.getValueCodec(),
                 convert,
-                fold,
-                fold.getAdder(),
+                reducer,
+                reducer.getAdder(),
                 createResultEmitter(context, input, output));
     }
 

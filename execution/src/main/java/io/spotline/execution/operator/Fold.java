@@ -69,12 +69,16 @@ interface Fold<P, A> {
         public List<P> addValue(List<P> values, P value) {
             values.add(value);
             if (values.size() / 2 >= count) {
-                values.sort(order);
-                while (values.size() > count) {
-                    values.removeLast();
-                }
+                trimValues(values);
             }
             return values;
+        }
+
+        void trimValues(List<P> values) {
+            values.sort(order);
+            while (values.size() > count) {
+                values.removeLast();
+            }
         }
 
         @Override

@@ -56,6 +56,23 @@ public final class SharedCombiner<K, T> {
             Values values = new Values(context);
             KeyedInput<K, Object> input = new KeyedInput<>(sources.openSource(0, key), key, values);
             Fold<P, Object> fold = eraseAccumulatorType(aggregation.fold);
+            if (aggregation.fold instanceof Fold.Top) {
+                SpillingTop<P> reducer = aggregation.createSpillingTop(context);
+                return aggregation.createStep(
+                        context,
+                        input,
+                        partials -> {
+                            while (input.nextValue()) {
+                                Object later = values.readAccumulator(input, index);
+                                if (later != null) {
+                                    fold.emitValues(
+                                            later, value -> reducer.addValue(reducer, value));
+                                }
+                            }
+                            reducer.emitValues(reducer, partials);
+                        },
+                        output);
+            }
             return aggregation.createStep(
                     context,
                     input,

@@ -18,6 +18,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Operators bound the heap that large or unevenly sized records occupy. */
 class HeapLimitsTest {
@@ -136,6 +138,39 @@ class HeapLimitsTest {
                                 .limit(200)
                                 .map(Object::toString)
                                 .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void spillsTheTopRecordsOfAKeyAndKeepsTiesInOrder(boolean sharesCombiner) throws Exception {
+        // A record counts as 1.1 MB of heap, but is too small for any other buffer to spill.
+        Job job =
+                pipeline -> {
+                    KeyedDataset<Long, Words> records =
+                            createNumbers(pipeline, 300, 2)
+                                    .map(
+                                            Words.class,
+                                            key -> new Words(key, Collections.nCopies(20_000, "a")))
+                                    .keyByLong(_ -> 0);
+                    records.topByKey(100, Comparator.comparingLong(words -> words.key * 7 % 10))
+                            .map(Long.class, Words::key)
+                            .writeTsv("top");
+                    if (sharesCombiner) {
+                        records.countByKey(Long.class, (_, count) -> count).writeTsv("count");
+                    }
+                };
+
+        Result result = runJob(job, LARGE_BUDGET);
+
+        assertThat(result.getLines("top"))
+                .isEqualTo(
+                        LongStream.range(0, 300)
+                                .boxed()
+                                .sorted(Comparator.comparingLong(key -> key * 7 % 10))
+                                .limit(100)
+                                .map(Object::toString)
+                                .toList());
+        assertThat(result.getSpilledBytes()).isPositive();
     }
 
     @Test
