@@ -91,7 +91,7 @@ public final class ClusterQuery implements AutoCloseable {
                                         new ResultFile(
                                                 client, jobId, index, result.getFileLengths(index)))
                         .toList();
-        RowPrinter.printRows(result.getColumnsList(), ByteSource.concat(files), format);
+        RowPrinter.printRows(result.getColumnsList(), ByteSource.concat(files), format, System.out);
     }
 
     /** Returns after {@link #CANCELLATION_TIMEOUT} even if the cluster does not reply. */

@@ -120,7 +120,7 @@ public final class QueryJob implements Closeable {
                         }
                     });
         }
-        RowPrinter.printRows(getResultColumns(), ByteSource.concat(files), format);
+        RowPrinter.printRows(getResultColumns(), ByteSource.concat(files), format, System.out);
     }
 
     @Override

@@ -62,7 +62,7 @@ final class Decorrelator {
     private Decorrelator(Plan left, Demand demand, Plan right) {
         correlated = right.findFreeColumns();
         correlated.retainAll(left.getColumns());
-        this.left = correlated.isEmpty() ? left : Sharing.shareIfOrderSensitive(left);
+
         // A call that may fail must see no other values than those of the rows that need it.
         needsExactDomain = !correlated.isEmpty() && Failures.mayFail(right);
         Expression guard =
@@ -71,24 +71,74 @@ final class Decorrelator {
                         : Literal.TRUE;
         Plan base = needsExactDomain ? demand.rows : demand.base;
         boolean hasBase =
-                !(this.left instanceof Plan.Shared)
+                !Sharing.isOrderSensitive(base)
                         && base.getColumns().containsAll(correlated)
                         && base.getColumns().containsAll(guard.findColumns());
+        this.left = correlated.isEmpty() || hasBase ? left : Sharing.shareIfOrderSensitive(left);
         domainSource = (hasBase ? base : this.left).addFilter(List.of(guard));
     }
 
     static Plan joinLateral(JoinKind kind, Plan left, Plan right, Expression condition) {
-        Decorrelator decorrelator =
-                new Decorrelator(left, new Demand(left, left, Literal.TRUE), right);
+        Set<Column> correlated = right.findFreeColumns();
+        correlated.retainAll(left.getColumns());
+        Demand demand =
+                correlated.isEmpty()
+                        ? new Demand(left, left, Literal.TRUE)
+                        : new Demand(
+                                skipJoins(left, correlated, /* isExact= */ false),
+                                skipJoins(left, correlated, /* isExact= */ true),
+                                Literal.TRUE);
+        Decorrelator decorrelator = new Decorrelator(left, demand, right);
         Optional<Plan> fused =
                 kind == JoinKind.INNER && !decorrelator.correlated.isEmpty()
                         ? decorrelator.fuseSingleRow(right)
                         : Optional.empty();
+        // As a left join, it shows later domains that it keeps every row.
+        JoinKind usedKind =
+                !correlated.isEmpty() && condition.equals(Literal.TRUE) && isScalar(right)
+                        ? JoinKind.LEFT
+                        : kind;
         return fused.map(plan -> plan.addFilter(List.of(condition)))
                 .orElseGet(
                         () ->
                                 decorrelator.createJoin(
-                                        kind, right, decorrelator::pushDomain, condition, null));
+                                        usedKind,
+                                        right,
+                                        decorrelator::pushDomain,
+                                        condition,
+                                        null));
+    }
+
+    /**
+     * Returns the input of {@code plan} that has the values of {@code columns}, without the earlier
+     * lateral joins. A domain that repeated them would make the plan grow exponentially.
+     *
+     * @param isExact whether the result must have no further values
+     */
+    private static Plan skipJoins(Plan plan, Set<Column> columns, boolean isExact) {
+        if (!(plan instanceof Plan.Join join)
+                || join.kind() == JoinKind.FULL
+                || !join.left().getColumns().containsAll(columns)) {
+            return plan;
+        }
+        Plan source = skipJoins(join.left(), columns, isExact);
+        // An ordinary inner join can remove most rows, so the domain keeps it.
+        return join.kind() == JoinKind.LEFT || (!isExact && containsInput(join.right(), source))
+                ? source
+                : plan;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A domain has the instance of its source.
+    private static boolean containsInput(Plan plan, Plan input) {
+        return plan == input
+                || plan.getInputs().stream().anyMatch(other -> containsInput(other, input));
+    }
+
+    /** Returns whether {@code plan} has exactly one row for any outer values. */
+    private static boolean isScalar(Plan plan) {
+        return plan instanceof Plan.Project project
+                ? isScalar(project.input())
+                : plan instanceof Plan.Aggregate aggregate && aggregate.keys().isEmpty();
     }
 
     /** Adds the folds of {@code aggregate}, which has no keys. They are null for no rows. */

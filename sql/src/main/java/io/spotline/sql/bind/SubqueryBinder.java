@@ -5,6 +5,7 @@ import static io.spotline.sql.plan.SqlType.Scalar.BOOLEAN;
 import io.spotline.sql.function.AggregateFunctions;
 import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Call;
+import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
 import io.spotline.sql.plan.Fold;
 import io.spotline.sql.plan.Literal;
@@ -70,7 +71,7 @@ record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
         if (!distinguishesNull) {
             return hasMatch;
         }
-        Relation again = relation.plan() instanceof Plan.Shared ? relation : bindQuery();
+        Relation again = bindAgain(relation);
         Expression mayMatch;
         if (row.size() == 1) {
             Expression isNull = Operation.createIsNull(again.fields().getFirst().value());
@@ -88,13 +89,79 @@ record SubqueryBinder(ExpressionBinder outer, SqlNode query) {
                                                     hasNull,
                                                     Operation.createIsNull(row.getFirst())))));
         } else {
-            Expression isUnknown =
-                    Operation.createIsNull(
-                            ExpressionBinder.compareRows(
-                                    operator, row, Field.listValues(again.fields())));
-            mayMatch = addExists(again.plan().addFilter(List.of(isUnknown)));
+            mayMatch =
+                    Operation.createOr(
+                            List.of(
+                                    matchNullsOfSubquery(operator, row, again),
+                                    matchNullsOfRow(operator, row, bindAgain(relation))));
         }
         return combineMatches(hasMatch, mayMatch);
+    }
+
+    private Relation bindAgain(Relation relation) {
+        return relation.plan() instanceof Plan.Shared ? relation : bindQuery();
+    }
+
+    /**
+     * Returns whether the comparison with a row of {@code relation} that has a null is unknown. The
+     * join has no key, so it reads only the distinct ones of those rows.
+     */
+    private Expression matchNullsOfSubquery(
+            Operator operator, List<Expression> row, Relation relation) {
+        List<Expression> values = Field.listValues(relation.fields());
+        Plan rows = relation.plan().addFilter(List.of(createHasNull(values)));
+        if (rows.findFreeColumns().isEmpty()
+                && values.stream()
+                        .allMatch(
+                                value ->
+                                        relation.plan()
+                                                .getColumns()
+                                                .containsAll(value.findColumns()))) {
+            List<Assignment> keys =
+                    values.stream()
+                            .map(value -> new Assignment(Column.createFor(value), value))
+                            .toList();
+            rows = new Plan.Aggregate(rows, keys, List.of());
+            return addExists(
+                    rows.addFilter(
+                            List.of(
+                                    createIsUnknown(
+                                            operator,
+                                            row,
+                                            List.copyOf(Assignment.listColumns(keys))))));
+        }
+        return addExists(rows.addFilter(List.of(createIsUnknown(operator, row, values))));
+    }
+
+    /**
+     * Returns whether {@code row} has a null, and an unknown comparison. Unlike EXISTS, an
+     * aggregate is computed for the distinct outer values, of which the filter leaves only those
+     * with a null.
+     */
+    private Expression matchNullsOfRow(Operator operator, List<Expression> row, Relation relation) {
+        Plan rows =
+                relation.plan()
+                        .addFilter(
+                                List.of(
+                                        createHasNull(row),
+                                        createIsUnknown(
+                                                operator,
+                                                row,
+                                                Field.listValues(relation.fields()))));
+        return Operation.createIsNotNull(
+                aggregateRows(
+                        rows,
+                        functions ->
+                                functions.createCall("bool_or", List.of(Literal.TRUE), false)));
+    }
+
+    private static Expression createHasNull(List<Expression> values) {
+        return Operation.createOr(values.stream().map(Operation::createIsNull).toList());
+    }
+
+    private static Expression createIsUnknown(
+            Operator operator, List<Expression> left, List<Expression> right) {
+        return Operation.createIsNull(ExpressionBinder.compareRows(operator, left, right));
     }
 
     private static Expression aggregateComparison(

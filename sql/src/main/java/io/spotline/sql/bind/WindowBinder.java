@@ -25,6 +25,7 @@ import io.spotline.sql.runtime.Windows.Kind;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -173,7 +174,9 @@ final class WindowBinder {
                                         start,
                                         end));
         if (isAggregate) {
-            return aggregates.createCall(name, arguments, false);
+            // As a fold, a percentile would copy and sort its frame for each row.
+            return addPercentile(name, arguments, filter)
+                    .orElseGet(() -> aggregates.createCall(name, arguments, false));
         }
         Expression first =
                 arguments.isEmpty() ? Literal.TRUE : Casts.resolveUnknown(arguments.getFirst());
@@ -259,12 +262,48 @@ final class WindowBinder {
             long index,
             Bound first,
             Bound last) {
-        Column column = new Column("window", argument.type());
-        return binder.block()
-                .addWindow(
-                        over,
-                        partition,
-                        order,
-                        new WindowCall(column, kind, argument, merge, index, first, last));
+        return addCall(
+                new WindowCall(
+                        createColumn(argument), kind, argument, merge, index, 0, first, last));
+    }
+
+    /** Returns empty unless the call is a percentile whose fraction is a number. */
+    private Optional<Expression> addPercentile(
+            String name, List<Expression> arguments, Expression filter) {
+        boolean isMedian = name.equals("median") && arguments.size() == 1;
+        Object fraction = isMedian ? Double.valueOf(0.5) : null;
+        if (name.startsWith("percentile_")
+                && arguments.size() == 2
+                && Simplifier.isConstant(arguments.getLast())) {
+            fraction = Simplifier.evaluateConstant(Casts.coerceValue(arguments.getLast(), DOUBLE));
+        }
+        if (!(fraction instanceof Double number)) {
+            return Optional.empty();
+        }
+        boolean isDiscrete = name.equals("percentile_disc");
+        Expression value = Casts.resolveUnknown(arguments.getFirst());
+        Expression argument =
+                Aggregation.filterState(
+                        isDiscrete ? value : Casts.coerceValue(value, DOUBLE), filter);
+        Kind kind = isDiscrete ? Kind.PERCENTILE_DISC : Kind.PERCENTILE_CONT;
+        return Optional.of(
+                addCall(
+                        new WindowCall(
+                                createColumn(argument),
+                                kind,
+                                argument,
+                                null,
+                                0,
+                                number,
+                                start,
+                                end)));
+    }
+
+    private static Column createColumn(Expression argument) {
+        return new Column("window", argument.type());
+    }
+
+    private Expression addCall(WindowCall call) {
+        return binder.block().addWindow(over, partition, order, call);
     }
 }

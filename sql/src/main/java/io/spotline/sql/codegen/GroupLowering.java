@@ -15,8 +15,10 @@ import io.spotline.sql.plan.SortKey;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.WindowCall;
 import io.spotline.sql.plan.WindowCall.Bound;
+import io.spotline.sql.runtime.Integers;
 import io.spotline.sql.runtime.Lists;
 import io.spotline.sql.runtime.Steps;
+import io.spotline.sql.runtime.Values;
 import io.spotline.sql.runtime.Windows;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** Converts aggregations and windows to the engine's operators. */
 record GroupLowering(JobBuilder job) {
@@ -165,6 +168,7 @@ record GroupLowering(JobBuilder job) {
                                     .returnValue(Function.class, call.argument()),
                             createMerge(call),
                             call.index(),
+                            call.fraction(),
                             lowerBound(call.start(), Long.MIN_VALUE, peers, window, rows),
                             lowerBound(call.end(), Long.MAX_VALUE, peers, window, rows)));
         }
@@ -181,9 +185,29 @@ record GroupLowering(JobBuilder job) {
                         Windows.class,
                         "computeWindows",
                         partitions,
+                        createSizeEstimator(rows),
                         calls,
                         combine.type(),
                         combine.function()));
+    }
+
+    private Operand createSizeEstimator(Rows rows) {
+        Expression zero = Literal.createLong(0);
+        Expression rowBytes = zero;
+        for (Column column : rows.columns().accessors().keySet()) {
+            if (!column.type().getJavaType().isPrimitive()) {
+                Expression columnBytes =
+                        Call.create(Values.class, "estimateBytes", SqlType.Scalar.BIGINT, column);
+                rowBytes =
+                        Call.create(
+                                Integers.class,
+                                "add",
+                                SqlType.Scalar.BIGINT,
+                                rowBytes,
+                                Operation.createCoalesce(columnBytes, zero));
+            }
+        }
+        return job.createFunction(rows.columns()).returnValue(ToLongFunction.class, rowBytes);
     }
 
     private Operand createMerge(WindowCall call) {

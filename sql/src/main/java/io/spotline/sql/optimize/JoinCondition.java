@@ -60,10 +60,11 @@ public record JoinCondition(List<Term> keys, List<Expression> residual, Optional
                         .add(term);
             }
         }
-        if (starts.isEmpty() || ends.isEmpty()) {
+        Overlap overlap = OverlapSelector.selectOverlap(starts, ends).orElse(null);
+        if (overlap == null) {
             return new JoinCondition(keys, residual, Optional.empty());
         }
-        Overlap overlap = new Overlap(starts.getFirst(), ends.getFirst());
+
         if (overlap.leftStart.isStrict() && overlap.leftEnd.isStrict()) {
             residual.removeIf(
                     condition ->

@@ -19,7 +19,8 @@ public final class Sharing {
                 : plan;
     }
 
-    private static boolean isOrderSensitive(Plan plan) {
+    /** Returns whether two copies of {@code plan} can have different rows. */
+    public static boolean isOrderSensitive(Plan plan) {
         return switch (plan) {
             case Plan.Shared _ -> false;
             case Plan.Window _, Plan.MapBatches _ -> true;

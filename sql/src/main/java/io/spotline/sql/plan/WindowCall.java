@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param merge for a fold, as in {@link Fold}
  * @param index the position in the frame, for {@link Windows.Kind#NTH}
+ * @param fraction for a percentile
  */
 public record WindowCall(
         Column column,
@@ -17,6 +18,7 @@ public record WindowCall(
         Expression argument,
         @Nullable Method merge,
         long index,
+        double fraction,
         Bound start,
         Bound end) {
     /** An inclusive end of a frame. */
@@ -40,11 +42,11 @@ public record WindowCall(
 
     public static WindowCall createRanking(Column column, Windows.Kind kind) {
         Bound unbounded = new Bound.Unbounded();
-        return new WindowCall(column, kind, Literal.TRUE, null, 0, unbounded, unbounded);
+        return new WindowCall(column, kind, Literal.TRUE, null, 0, 0, unbounded, unbounded);
     }
 
     public WindowCall withColumn(Column newColumn) {
-        return new WindowCall(newColumn, kind, argument, merge, index, start, end);
+        return new WindowCall(newColumn, kind, argument, merge, index, fraction, start, end);
     }
 
     WindowCall mapExpressions(UnaryOperator<Expression> function) {
@@ -54,6 +56,7 @@ public record WindowCall(
                 function.apply(argument),
                 merge,
                 index,
+                fraction,
                 start.mapExpressions(function),
                 end.mapExpressions(function));
     }

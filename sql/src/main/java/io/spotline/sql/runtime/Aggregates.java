@@ -3,6 +3,7 @@ package io.spotline.sql.runtime;
 import io.spotline.api.MalformedRecordException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The merge functions and results of aggregates, other than sums. */
@@ -80,23 +81,36 @@ public final class Aggregates {
     /** Interpolates between the two nearest of the doubles in {@code values}. */
     public static double interpolatePercentile(
             List<?> values, double fraction, boolean isDescending) {
-        List<?> sorted = sortValues(values, fraction, isDescending);
-        double position = fraction * (sorted.size() - 1);
-        double low = (Double) sorted.get((int) position);
-        double high = (Double) sorted.get((int) Math.ceil(position));
+        return interpolateRanks(values.size(), fraction, sortValues(values, isDescending)::get);
+    }
+
+    /** {@code getValue} returns the double with a rank below {@code valueCount}. */
+    static double interpolateRanks(int valueCount, double fraction, IntFunction<?> getValue) {
+        checkFraction(fraction);
+        double position = fraction * (valueCount - 1);
+        double low = (Double) getValue.apply((int) position);
+        double high = (Double) getValue.apply((int) Math.ceil(position));
         return low == high ? low : low + (position - Math.floor(position)) * (high - low);
     }
 
     public static Object selectPercentile(List<?> values, double fraction, boolean isDescending) {
-        int index = Math.max(0, (int) Math.ceil(fraction * values.size()) - 1);
-        return Objects.requireNonNull(sortValues(values, fraction, isDescending).get(index));
+        int rank = findPercentileRank(values.size(), fraction);
+        return Objects.requireNonNull(sortValues(values, isDescending).get(rank));
     }
 
-    private static List<?> sortValues(List<?> values, double fraction, boolean isDescending) {
+    static int findPercentileRank(int valueCount, double fraction) {
+        checkFraction(fraction);
+        return Math.max(0, (int) Math.ceil(fraction * valueCount) - 1);
+    }
+
+    private static void checkFraction(double fraction) {
         if (!(fraction >= 0 && fraction <= 1)) {
             throw new MalformedRecordException(
                     "the percentile " + fraction + " is not between 0 and 1");
         }
+    }
+
+    private static List<?> sortValues(List<?> values, boolean isDescending) {
         List<?> sorted = values.stream().sorted(Values::compareValues).toList();
         return isDescending ? sorted.reversed() : sorted;
     }

@@ -15,6 +15,8 @@ public final class Values {
     static final Pattern NUMBER_SYNTAX =
             Pattern.compile("[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
 
+    private static final long OBJECT_BYTES = 32;
+
     private Values() {}
 
     /** Compares two values of one type. Inside a list or a struct, null is greatest. */
@@ -29,6 +31,22 @@ public final class Values {
             case Record struct -> compareLists(listFields(struct), listFields((Record) right));
             default -> ((Comparable<Object>) left).compareTo(right);
         };
+    }
+
+    /** Returns roughly the heap that {@code value} occupies. */
+    public static long estimateBytes(Object value) {
+        return OBJECT_BYTES
+                + switch (value) {
+                    case String text -> text.length();
+                    case byte[] bytes -> bytes.length;
+                    case List<?> list ->
+                            list.stream()
+                                    .mapToLong(
+                                            item -> item == null ? Long.BYTES : estimateBytes(item))
+                                    .sum();
+                    case Record struct -> estimateBytes(listFields(struct));
+                    default -> 0;
+                };
     }
 
     private static int compareLists(List<?> left, List<?> right) {

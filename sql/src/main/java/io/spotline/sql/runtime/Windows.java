@@ -11,15 +11,18 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes window functions in time linear in the rows. Only the fold of a frame whose start moves
- * holds that frame in memory.
+ * Computes window functions in time linear in the rows, or with a further logarithmic factor for a
+ * percentile. Only that, and the fold of a frame whose start moves, hold the frame in memory.
  */
 public final class Windows {
     // A smaller partition is decoded once, and a larger one by each cursor.
-    private static final int MAX_BUFFERED_ROW_COUNT = 1024;
+    private static final long MAX_BUFFERED_BYTES = 4 << 20;
+    // For a row's object, and its columns of fixed size.
+    private static final long ROW_BYTES = 1024;
 
     public enum Kind {
         ROW_NUMBER,
@@ -31,7 +34,9 @@ public final class Windows {
         COUNT,
         NTH,
         LAST,
-        FOLD
+        FOLD,
+        PERCENTILE_CONT,
+        PERCENTILE_DISC
     }
 
     /**
@@ -67,6 +72,7 @@ public final class Windows {
             Function<Object, @Nullable Object> getArgument,
             BinaryOperator<@Nullable Object> merge,
             long index,
+            double fraction,
             Bound start,
             Bound end) {}
 
@@ -81,21 +87,26 @@ public final class Windows {
             Function<Object, @Nullable Object> getArgument,
             BinaryOperator<@Nullable Object> merge,
             long index,
+            double fraction,
             Bound start,
             Bound end) {
-        return new Call(Kind.valueOf(kind), getArgument, merge, index, start, end);
+        return new Call(Kind.valueOf(kind), getArgument, merge, index, fraction, start, end);
     }
 
-    /** {@code combine} receives a row, and an array with the result of each of {@code calls}. */
+    /**
+     * {@code combine} receives a row, and an array with the result of each of {@code calls}. {@code
+     * estimateBytes} measures a row's columns of variable size.
+     */
     public static Dataset<Object> computeWindows(
             KeyedDataset<Object, Object> partitions,
+            ToLongFunction<Object> estimateBytes,
             Object[] calls,
             Class<Object> resultType,
             BiFunction<Object, Object, Object> combine) {
         return partitions.groupByKey(
                 resultType,
                 (_, values, output) -> {
-                    Iterable<Object> rows = bufferIfSmall(values);
+                    Iterable<Object> rows = bufferIfSmall(values, estimateBytes);
                     Frame[] frames = new Frame[calls.length];
                     Arrays.setAll(frames, index -> new Frame((Call) calls[index], rows));
                     @Nullable Object[] results = new Object[calls.length];
@@ -110,10 +121,13 @@ public final class Windows {
                 });
     }
 
-    private static Iterable<Object> bufferIfSmall(Iterable<Object> values) {
+    static Iterable<Object> bufferIfSmall(
+            Iterable<Object> values, ToLongFunction<Object> estimateBytes) {
+        long bufferedBytes = 0;
         List<Object> rows = new ArrayList<>();
         for (Object row : values) {
-            if (rows.size() == MAX_BUFFERED_ROW_COUNT) {
+            bufferedBytes += ROW_BYTES + estimateBytes.applyAsLong(row);
+            if (bufferedBytes > MAX_BUFFERED_BYTES) {
                 return values;
             }
             rows.add(row);
@@ -162,6 +176,8 @@ public final class Windows {
         private @Nullable Object tailFold;
         private final List<@Nullable Object> tailArguments = new ArrayList<>();
         private long foldedEnd;
+        // For a percentile: the arguments from the start to foldedEnd.
+        private @Nullable RankedValues rankedValues;
 
         Frame(Call call, Iterable<Object> rows) {
             this.call = call;
@@ -188,7 +204,24 @@ public final class Windows {
                 case NTH -> call.index < end - start ? readArgument(start + call.index) : null;
                 case LAST -> start < end ? readArgument(end - 1) : null;
                 case FOLD -> start < end ? computeFold() : null;
+                case PERCENTILE_CONT, PERCENTILE_DISC -> computePercentile();
             };
+        }
+
+        private @Nullable Object computePercentile() {
+            RankedValues values = rankedValues == null ? new RankedValues() : rankedValues;
+            rankedValues = values;
+            values.removeRowsBefore(start);
+            for (foldedEnd = Math.max(foldedEnd, start); foldedEnd < end; foldedEnd++) {
+                values.addValue(readArgument(foldedEnd), foldedEnd);
+            }
+            int count = values.countValues();
+            if (count == 0) {
+                return null;
+            }
+            return call.kind == Kind.PERCENTILE_DISC
+                    ? values.findValue(Aggregates.findPercentileRank(count, call.fraction))
+                    : Aggregates.interpolateRanks(count, call.fraction, values::findValue);
         }
 
         private @Nullable Object computeFold() {
