@@ -18,6 +18,16 @@ public final class StoreBandwidthEstimator {
 
     private static final double MAX_PROBE_FACTOR = 2;
 
+    /**
+     * A sample has this fraction of the largest stage's bytes, up to {@link
+     * #SUFFICIENT_SAMPLE_BYTES}. A smaller one can show only the latency of new connections, and
+     * its low estimate would stop the uploads that correct it.
+     */
+    private static final double MIN_SAMPLE_FRACTION = 0.02;
+
+    private static final double SUFFICIENT_SAMPLE_BYTES = 128 << 20;
+
+    private double minSampleBytes;
     private double bytesPerSecond;
     private double probeFactor = 1;
 
@@ -43,6 +53,11 @@ public final class StoreBandwidthEstimator {
         isMeasured = false;
     }
 
+    /** {@code byteCount} is the size of the largest stage for which the estimate is needed. */
+    public void setLargestStageBytes(double byteCount) {
+        minSampleBytes = Math.min(SUFFICIENT_SAMPLE_BYTES, MIN_SAMPLE_FRACTION * byteCount);
+    }
+
     /** Accounts for the interval that has ended, and describes the uploads of the next one. */
     public void observeInterval(
             double elapsedSeconds,
@@ -51,7 +66,11 @@ public final class StoreBandwidthEstimator {
             boolean hasLargeUploads) {
         sampleSeconds += isMeasuring ? elapsedSeconds : 0;
         isMeasuring = isUncontended && hasLargeUploads;
-        if (sampleUploadCount
+        if (sampleBytes < minSampleBytes) {
+            if (uploadCount == 0) {
+                clearSample();
+            }
+        } else if (sampleUploadCount
                         >= (!isMeasured
                                 ? Math.max(FIRST_SAMPLE_UPLOAD_COUNT, 2 * uploadCount)
                                 : SAMPLE_UPLOAD_COUNT)
@@ -60,10 +79,14 @@ public final class StoreBandwidthEstimator {
             bytesPerSecond = isMeasured ? 0.7 * bytesPerSecond + 0.3 * sample : sample;
             isMeasured = true;
             probeFactor = 1;
-            sampleSeconds = 0;
-            sampleBytes = 0;
-            sampleUploadCount = 0;
+            clearSample();
         }
+    }
+
+    private void clearSample() {
+        sampleSeconds = 0;
+        sampleBytes = 0;
+        sampleUploadCount = 0;
     }
 
     /** Call after each job: an estimate that is too low would stop the uploads that correct it. */

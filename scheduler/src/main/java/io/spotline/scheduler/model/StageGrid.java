@@ -43,6 +43,11 @@ public final class StageGrid {
         return getRow(producer.gridPosition.relayRowIndex());
     }
 
+    /** Returns the number of partitions and runs that have a codeword. */
+    public int countFiles() {
+        return rows.stream().mapToInt(row -> row.files.size()).sum();
+    }
+
     public int countCells(WorkerState relay) {
         return (int) relay.cells.stream().filter(cell -> cell.row().grid == this).count();
     }

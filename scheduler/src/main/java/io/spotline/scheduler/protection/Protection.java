@@ -46,6 +46,8 @@ record Protection(int copyCount, int columnCount, int parityCount, boolean isSav
             return createCopies(
                     Math.max(1, (int) (0.2 + (double) stage.copies.holderCount / fileCount)));
         }
+        // The runs of an unfinished rebuild have shards, although their partitions are missing.
+        fileCount = Math.max(fileCount, grid.countFiles());
         return createCode(
                 grid.columnCount,
                 (int) Math.round((double) grid.getStoredShardCount() / fileCount)

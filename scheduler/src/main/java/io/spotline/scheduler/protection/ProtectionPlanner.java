@@ -148,6 +148,13 @@ public final class ProtectionPlanner implements JobListener {
                                             jobSeconds * 1e6 / EVALUATIONS_PER_JOB);
             estimator.observeFleet(nowMicros, jobSeconds);
             rates = estimator.estimateRates();
+            bandwidth.setLargestStageBytes(
+                    jobs.stream()
+                            .flatMap(job -> job.stages.getPlanStages().stream())
+                            .filter(stage -> stage.results.count > 0)
+                            .mapToDouble(stage -> stage.results.estimateStoredBytes())
+                            .max()
+                            .orElse(0));
         }
         if (rates == null || (!isDue && changedStages.isEmpty())) {
             return;

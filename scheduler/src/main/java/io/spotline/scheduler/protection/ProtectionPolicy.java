@@ -92,6 +92,11 @@ final class ProtectionPolicy {
 
         if (!stage.isFrontier()) {
             options.add(new Protection(0, isCoded ? columnCount : 0, 0, false));
+            // A code outlasts many single losses. After a burst, its repair takes a decoding and
+            // most of its shards again, which protect more as shards of the stages in use.
+            if (isCoded) {
+                return options;
+            }
         }
         int maxCopyCount =
                 Math.clamp((long) maxStoredFactor, 1, Math.min(MAX_COPY_COUNT, workerCount));

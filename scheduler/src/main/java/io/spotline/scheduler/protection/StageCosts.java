@@ -170,15 +170,38 @@ final class StageCosts {
             double bypassFraction = Math.min(1, otherSeconds / (1e-9 + exposureSeconds));
             if (stage.branch == null || input.branch != null) {
                 double delaySeconds = risk.delaySeconds * (1 - BYPASS_WEIGHT * bypassFraction);
-                seconds = Math.max(seconds, delaySeconds);
                 if (hazard == Hazard.BURST
                         && input.copies.grid != null
                         && risk.damageProbability > 0) {
-                    codedInputs.add(new CodedInput(risk.damageProbability, delaySeconds));
+                    double probability =
+                            estimateCodeDamageProbability(input, exposureSeconds - otherSeconds);
+                    delaySeconds *= probability / risk.damageProbability;
+                    codedInputs.add(new CodedInput(probability, delaySeconds));
                 }
+                seconds = Math.max(seconds, delaySeconds);
             }
         }
         return seconds;
+    }
+
+    /**
+     * Returns the mean probability that a burst breaks the code of {@code input}, whose repairs end
+     * {@code unrepairedSeconds} before this stage's exposure does.
+     */
+    private double estimateCodeDamageProbability(StageRun input, double unrepairedSeconds) {
+        double probability = input.risk.burst.damageProbability;
+        if (input.copies.targetCount == 0 || unrepairedSeconds <= 0) {
+            return probability;
+        }
+        return Math.max(
+                probability,
+                model.losses()
+                        .computeDamage(
+                                Hazard.BURST,
+                                Protection.getTarget(input),
+                                model.getWorkerCount(),
+                                unrepairedSeconds / 2)
+                        .probability());
     }
 
     double estimateCostSeconds(Protection protection) {

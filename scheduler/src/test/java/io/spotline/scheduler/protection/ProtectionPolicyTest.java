@@ -178,6 +178,42 @@ class ProtectionPolicyTest {
     }
 
     @Test
+    void doesNotRepairTheCodeOfAStageThatOnlyARebuildWouldRead() {
+        StageRun stage = job.stages.get(1);
+        CostModel model = assessSecondStage().model;
+        stage.copies.grid = new StageGrid(stage, 10);
+        assertThat(
+                        ProtectionPolicy.chooseProtection(new StageCosts(stage, model), false)
+                                .parityCount())
+                .isGreaterThan(10);
+
+        stage.progress.completedConsumerCount = 1;
+
+        assertThat(ProtectionPolicy.chooseProtection(new StageCosts(stage, model), false))
+                .isEqualTo(new Protection(0, 10, 0, false));
+    }
+
+    @Test
+    void expectsTheCodeOfAnInputToWeakenOnceItsRepairsEnd() {
+        StageRun input = job.stages.get(0);
+        StageRun stage = job.stages.get(1);
+        CostModel model = assessSecondStage().model;
+        input.copies.grid = new StageGrid(input, 10);
+        input.copies.parityCount = 24;
+        input.risk.burst.damageProbability = 0.01;
+        input.risk.burst.delaySeconds = 0.5;
+        stage.risk.burst.exposureSeconds = 200;
+        // Without repairs, the risk of the input includes its attrition already.
+        double knownSeconds =
+                new StageCosts(stage, model).estimateCostSeconds(Protection.createCopies(2));
+
+        input.copies.targetCount = 2;
+
+        assertThat(new StageCosts(stage, model).estimateCostSeconds(Protection.createCopies(2)))
+                .isGreaterThan(knownSeconds + 5);
+    }
+
+    @Test
     void spacesRunsAndBatchesOfParityByYoungsInterval() {
         CostModel model = assessSecondStage().model;
 
