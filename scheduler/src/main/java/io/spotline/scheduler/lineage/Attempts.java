@@ -14,6 +14,7 @@ import io.spotline.scheduler.ledger.TimeLedger;
 import io.spotline.scheduler.model.Attempt;
 import io.spotline.scheduler.model.Division;
 import io.spotline.scheduler.model.Edge;
+import io.spotline.scheduler.model.FileSideOutput;
 import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.ImmutableLists;
 import io.spotline.scheduler.model.JobRun;
@@ -294,7 +295,11 @@ public final class Attempts {
 
     private static AttemptPieces.Builder describeSideOutput(List<Piece> pieces) {
         List<SideOutput> parts =
-                pieces.stream().map(piece -> piece.sideOutput).filter(Objects::nonNull).toList();
+                pieces.stream()
+                        .map(piece -> piece.sideOutput)
+                        .filter(Objects::nonNull)
+                        .map(FileSideOutput::createMessage)
+                        .toList();
         AttemptPieces.Builder message = AttemptPieces.newBuilder();
         return parts.isEmpty() ? message : message.setSideOutput(SideOutputs.sumParts(parts));
     }

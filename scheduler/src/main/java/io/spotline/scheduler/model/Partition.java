@@ -5,7 +5,6 @@ import io.spotline.protocol.SideOutputs;
 import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.PartitionKey;
 import io.spotline.protocol.message.PositionRange;
-import io.spotline.protocol.message.SideOutput;
 import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.Transfer;
 import io.spotline.protocol.message.TransferKind;
@@ -38,7 +37,7 @@ public sealed class Partition permits Piece {
     public long resultMicros;
 
     /** Null once the stage has completed, and in a job without counters or a rejects output. */
-    public @Nullable SideOutput sideOutput;
+    public @Nullable FileSideOutput sideOutput;
 
     /** The sink's part file or the checkpoint object; 0 if there is none or it is corrupt. */
     public long objectId;
@@ -101,7 +100,7 @@ public sealed class Partition permits Piece {
         rawBytes = info.getRawBytes();
         storedBytes = info.getStoredBytes();
         computeMicros = info.getComputeMicros();
-        sideOutput = info.hasSideOutput() ? info.getSideOutput() : null;
+        sideOutput = info.hasSideOutput() ? new FileSideOutput(info.getSideOutput()) : null;
     }
 
     /** Returns the number of workers without a notice that should hold this file. */
@@ -142,7 +141,7 @@ public sealed class Partition permits Piece {
             transfer.setObjectUri(
                     stage.job.reuse.findObjectUri(this, isCheckpointed() ? objectId : storeCopyId));
         }
-        return sideOutput == null ? transfer : transfer.setSideOutput(sideOutput);
+        return sideOutput == null ? transfer : transfer.setSideOutput(sideOutput.createMessage());
     }
 
     /**

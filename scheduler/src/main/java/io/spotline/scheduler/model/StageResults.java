@@ -54,7 +54,8 @@ public final class StageResults {
         partition.rawBytes = info.getRawBytes();
         partition.storedBytes = info.getStoredBytes();
         partition.computeMicros = info.getComputeMicros();
-        partition.sideOutput = info.hasSideOutput() ? info.getSideOutput() : null;
+        partition.sideOutput =
+                info.hasSideOutput() ? new FileSideOutput(info.getSideOutput()) : null;
         maxTaskMicros = Math.max(maxTaskMicros, info.getComputeMicros());
         addSpilledBytes(info.getSpilledBytes());
         addHeavyBuckets(info.getHeavyBucketsList());

@@ -7,6 +7,7 @@ import io.spotline.protocol.message.StageReport;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +26,11 @@ public final class StageSideOutput {
     /** Adds the side output of {@code file}, or subtracts it if {@code sign} is -1. */
     void addFile(Partition file, int sign) {
         if (total == null && file.sideOutput != null) {
-            addValues(file.sideOutput, sign);
+            file.sideOutput.visitCounters(
+                    (name, value) -> counters.merge(name, sign * value, Long::sum));
+            addRejectedRecordCount(
+                    sign * file.sideOutput.getOtherFields().getRejectedRecordsCount());
         }
-    }
-
-    private void addValues(SideOutput values, int sign) {
-        values.getCountersMap()
-                .forEach((name, value) -> counters.merge(name, sign * value, Long::sum));
-        addRejectedRecordCount(sign * values.getRejectedRecordsCount());
     }
 
     private void addRejectedRecordCount(int count) {
@@ -49,28 +47,38 @@ public final class StageSideOutput {
     public void adoptTotal(StageCompleted record) {
         total = record.getSideOutput();
         counters.clear();
-        addRejectedRecordCount(-rejectedRecordCount);
-        addValues(total, 1);
+        addRejectedRecordCount(total.getRejectedRecordsCount() - rejectedRecordCount);
     }
 
     /** Returns the sum over the tasks that have a result. */
     public SideOutput sumResults() {
-        return total != null
-                ? total
-                : SideOutputs.sumParts(
+        if (total != null) {
+            return total;
+        }
+        SideOutput.Builder sum =
+                SideOutputs.sumParts(
                         stage.results.listFiles().stream()
                                 .map(file -> file.sideOutput)
                                 .filter(Objects::nonNull)
-                                .toList());
+                                .map(FileSideOutput::getOtherFields)
+                                .toList())
+                        .toBuilder();
+        visitNonzeroCounters(sum::putCounters);
+        return sum.build();
+    }
+
+    private void visitNonzeroCounters(ObjLongConsumer<String> visitor) {
+        (total != null ? total.getCountersMap() : counters)
+                .forEach(
+                        (name, value) -> {
+                            if (value != 0) {
+                                visitor.accept(name, value);
+                            }
+                        });
     }
 
     public void addToReport(StageReport.Builder report) {
         report.setRejectedRecordCount(rejectedRecordCount);
-        counters.forEach(
-                (name, value) -> {
-                    if (value != 0) {
-                        report.putCounters(name, value);
-                    }
-                });
+        visitNonzeroCounters(report::putCounters);
     }
 }

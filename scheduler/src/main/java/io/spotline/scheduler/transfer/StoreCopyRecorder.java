@@ -90,7 +90,7 @@ final class StoreCopyRecorder {
             copy.setPieceRange(piece.range).setInputDigests(piece.inputDigests);
         }
         if (file.sideOutput != null) {
-            copy.setSideOutput(file.sideOutput);
+            copy.setSideOutput(file.sideOutput.createMessage());
         }
         return copy.build();
     }
