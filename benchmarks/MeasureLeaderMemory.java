@@ -219,7 +219,7 @@ public final class MeasureLeaderMemory {
             switch (command) {
                 case SchedulerCommand.ProposeRecords(var records) ->
                         records.forEach(this::commitRecord);
-                case SchedulerCommand.SendMessage(long workerId, LeaderMessage message) ->
+                case SchedulerCommand.SendMessage(long workerId, LeaderMessage message, _) ->
                         runWorker(workerId, message);
                 case SchedulerCommand.SaveEntry save -> {
                     savedEntries.setBranches(

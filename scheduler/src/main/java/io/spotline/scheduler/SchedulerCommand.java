@@ -10,7 +10,9 @@ import java.util.List;
 
 /** An output of the {@link Scheduler}. */
 public sealed interface SchedulerCommand {
-    public record SendMessage(long workerId, LeaderMessage message) implements SchedulerCommand {}
+    /** Unless {@code isUrgent}, it can wait for the worker's next message or heartbeat. */
+    public record SendMessage(long workerId, LeaderMessage message, boolean isUrgent)
+            implements SchedulerCommand {}
 
     /**
      * Replicate {@code records} after those of earlier commands. The scheduler proposes a record

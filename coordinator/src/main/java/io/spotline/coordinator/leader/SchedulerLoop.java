@@ -171,11 +171,16 @@ final class SchedulerLoop {
 
     private void executeCommand(SchedulerCommand command, LocationEncoder encoder) {
         switch (command) {
-            case SchedulerCommand.SendMessage(long workerId, LeaderMessage message) -> {
+            case SchedulerCommand.SendMessage(long workerId, var message, boolean isUrgent) -> {
                 ControlConnection<LeaderMessage> connection = connectionsByWorkerId.get(workerId);
                 if (connection != null) {
-                    connection.sendMessage(
-                            encoder.encodeLocations(addResolvedPosition(workerId, message)));
+                    LeaderMessage encodedMessage =
+                            encoder.encodeLocations(addResolvedPosition(workerId, message));
+                    if (isUrgent) {
+                        connection.sendMessage(encodedMessage);
+                    } else {
+                        connection.deferMessage(encodedMessage);
+                    }
                 }
             }
             case SchedulerCommand.ProposeRecords(var records) -> proposeRecords(records);

@@ -36,7 +36,6 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
     private final long timeoutTickCount;
     private final Queue<O> unsentMessages = new ConcurrentLinkedQueue<>();
     private volatile boolean isIdle;
-    private int skippedTickCount;
     private @Nullable Future<?> timer;
     private @Nullable Throwable closeCause;
     private boolean isConnected;
@@ -92,14 +91,7 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
                 closeWithCause(handshake.cause());
                 return;
             }
-            long intervalNanos = timeouts.heartbeatInterval().toNanos();
-            timer =
-                    channel.eventLoop()
-                            .scheduleWithFixedDelay(
-                                    this::handleTick,
-                                    intervalNanos,
-                                    intervalNanos,
-                                    TimeUnit.NANOSECONDS);
+            startTimer();
             isConnected = true;
             listener.onConnected(this);
         } else if (event instanceof SslCloseCompletionEvent closure) {
@@ -107,12 +99,20 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
         }
     }
 
+    private void startTimer() {
+        long intervalNanos =
+                timeouts.heartbeatInterval().toNanos() * (isIdle ? ControlTimeouts.IDLE_FACTOR : 1);
+        timer =
+                channel.eventLoop()
+                        .scheduleWithFixedDelay(
+                                this::handleTick,
+                                intervalNanos,
+                                intervalNanos,
+                                TimeUnit.NANOSECONDS);
+    }
+
     // Counting ticks instead of reading a clock keeps a local pause from expiring the timeout.
     private void handleTick() {
-        if (isIdle && ++skippedTickCount < ControlTimeouts.IDLE_FACTOR) {
-            return;
-        }
-        skippedTickCount = 0;
         ticksSinceWrite++;
         if (silentTickCount.incrementAndGet() > timeoutTickCount) {
             closeWithCause(
@@ -187,7 +187,16 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
 
     @Override
     public void setIdle(boolean isIdle) {
-        this.isIdle = isIdle;
+        runOnEventLoop(
+                () -> {
+                    boolean hasChanged = this.isIdle != isIdle;
+                    this.isIdle = isIdle;
+                    // The timer of a closed connection has been cancelled.
+                    if (hasChanged && timer != null && !timer.isCancelled()) {
+                        timer.cancel(false);
+                        startTimer();
+                    }
+                });
     }
 
     @Override

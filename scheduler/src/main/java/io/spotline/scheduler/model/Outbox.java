@@ -79,9 +79,29 @@ public final class Outbox {
             records.clear();
         }
         messagesByWorker.forEach(
-                (worker, message) ->
-                        result.add(new SchedulerCommand.SendMessage(worker.id, message.build())));
+                (worker, builder) -> {
+                    LeaderMessage message = builder.build();
+                    boolean isUrgent = !describesOnlyPeers(message) || readsFromPeers(worker);
+                    result.add(new SchedulerCommand.SendMessage(worker.id, message, isUrgent));
+                });
         messagesByWorker.clear();
         return result;
+    }
+
+    /** Each loss causes several such messages to every worker. */
+    private static boolean describesOnlyPeers(LeaderMessage message) {
+        return message.getTasksCount() == 0
+                && message.toBuilder()
+                        .clearLocations()
+                        .clearLostWorkerIds()
+                        .clearNeighbors()
+                        .build()
+                        .equals(LeaderMessage.getDefaultInstance());
+    }
+
+    private static boolean readsFromPeers(WorkerState worker) {
+        return !worker.copies.incomingById.isEmpty()
+                || worker.attemptsById.values().stream()
+                        .anyMatch(attempt -> !attempt.hasFetchedInputs || attempt.isAwaitingPieces);
     }
 }

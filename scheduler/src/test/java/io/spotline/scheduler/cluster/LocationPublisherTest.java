@@ -45,6 +45,33 @@ class LocationPublisherTest {
                         });
     }
 
+    @Test
+    void announcesLossAtOnceOnlyToWorkersThatFetch() {
+        for (long workerId = 1; workerId <= WORKER_COUNT; workerId++) {
+            cluster.addWorker(workerId, 1);
+        }
+        cluster.submitChain(2, WORKER_COUNT, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.finishStagesBefore(1);
+        for (ScriptedCluster.Lease lease : List.copyOf(cluster.leases)) {
+            if (lease.workerId() == 3) {
+                cluster.reportEvent(
+                        3,
+                        WorkerEvent.newBuilder()
+                                .setInputsFetchedAttemptId(lease.task().getAttemptId()));
+                cluster.startTask(lease);
+            }
+        }
+        cluster.deferredWorkerIds.clear();
+
+        cluster.removeWorker(4);
+
+        assertThat(cluster.messagesByWorkerId.get(1L))
+                .anyMatch(message -> message.getLostWorkerIdsList().contains(4L));
+        assertThat(cluster.messagesByWorkerId.get(3L))
+                .anyMatch(message -> message.getLostWorkerIdsList().contains(4L));
+        assertThat(cluster.deferredWorkerIds).containsOnly(3L);
+    }
+
     private void finishCopies() {
         for (long workerId = 1; workerId <= WORKER_COUNT; workerId++) {
             for (Transfer transfer : List.copyOf(cluster.transfersByWorkerId.get(workerId))) {

@@ -84,6 +84,10 @@ final class ScriptedCluster {
     RunBoundaries runBoundaries = RunBoundaries.RUN_BOUNDARIES_NONE;
     boolean feedsJoin;
     final Map<Long, List<LeaderMessage>> messagesByWorkerId = new LinkedHashMap<>();
+
+    /** The recipient of each message that is not urgent. */
+    final List<Long> deferredWorkerIds = new ArrayList<>();
+
     boolean commitsRecords = true;
     boolean verifiesDeterminism;
 
@@ -454,7 +458,13 @@ final class ScriptedCluster {
                     cacheCommands.add(command);
                 } else if (command
                         instanceof
-                        SchedulerCommand.SendMessage(long workerId, LeaderMessage message)) {
+                        SchedulerCommand.SendMessage(
+                                long workerId,
+                                LeaderMessage message,
+                                boolean isUrgent)) {
+                    if (!isUrgent) {
+                        deferredWorkerIds.add(workerId);
+                    }
                     leases.removeIf(
                             lease ->
                                     message.getCancelledAttemptIdsList()

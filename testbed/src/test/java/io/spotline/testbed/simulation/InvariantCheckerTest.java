@@ -253,7 +253,8 @@ class InvariantCheckerTest {
                     }
                     LeaderMessage.Builder message = send.message().toBuilder();
                     fault.accept(message);
-                    return new SchedulerCommand.SendMessage(send.workerId(), message.build());
+                    return new SchedulerCommand.SendMessage(
+                            send.workerId(), message.build(), send.isUrgent());
                 });
     }
 

@@ -32,11 +32,11 @@ import org.slf4j.LoggerFactory;
 public final class ShardSender {
     private static final Logger LOG = LoggerFactory.getLogger(ShardSender.class);
 
-    /** Divided among the relays that have a request in flight. */
-    private static final int TOTAL_REQUEST_BYTES = 16 << 20;
-
+    private static final int MIN_TOTAL_REQUEST_BYTES = 16 << 20;
     private static final int MIN_REQUEST_BYTES = 128 << 10;
-    private static final int MAX_REQUEST_BYTES = 1 << 20;
+
+    /** Its frame then fits in a pooled buffer, and is encrypted and written at once. */
+    private static final int MAX_REQUEST_BYTES = 944 << 10;
 
     // For the orders of one priority: they bound temporary parity and descriptors.
     private static final long MAX_ACTIVE_BYTES = 64 << 20;
@@ -46,6 +46,10 @@ public final class ShardSender {
     private static final int HEAP_BUDGET_DIVISOR = 8;
 
     private final Semaphore heapBudget;
+
+    /** Divided among the relays that have a request in flight. */
+    private final long totalRequestBytes;
+
     private final FetchContext context;
     private final NetworkMeter networkMeter;
     private final Map<QueueKey, RelayQueue> queuesByKey = new HashMap<>();
@@ -63,6 +67,7 @@ public final class ShardSender {
         this.networkMeter = networkMeter;
         long heapBytes = context.memory().getBudgetBytes() / HEAP_BUDGET_DIVISOR;
         heapBudget = new Semaphore(Math.clamp(heapBytes, 0, Integer.MAX_VALUE));
+        totalRequestBytes = Math.max(MIN_TOTAL_REQUEST_BYTES, heapBytes);
     }
 
     /** Starts to send a task's file. {@code readyListener} runs in a later action of the loop. */
@@ -181,7 +186,7 @@ public final class ShardSender {
 
     private int computeRequestBytes() {
         return Math.clamp(
-                TOTAL_REQUEST_BYTES / queuesByKey.size(), MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
+                totalRequestBytes / queuesByKey.size(), MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
     }
 
     /** Encodes the ordered files in batches, whose shards for one relay then share requests. */
