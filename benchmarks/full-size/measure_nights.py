@@ -41,6 +41,7 @@ JOB_SOURCES = sorted(Path(__file__).resolve().parent.glob("*.java"))
 HEAP_SAMPLE_FRACTIONS = (0.1, 0.4, 0.7, 0.9)
 EARLY_KILL_FRACTION = 0.25
 DISK_LOSS_FRACTION = 0.55
+WORKER_LOSS_FRACTION = 0.8
 LATE_KILL_FRACTION = 0.95
 # The tasks that may have ended between the last report and a fault, or have been leased.
 MAX_UNREPORTED_TASK_COUNT = 1000
@@ -63,11 +64,11 @@ def count_finished_tasks(report: Json) -> int:
     return sum(stage["finished_task_count"] for stage in report["stages"])
 
 
-def find_cohort_start(report: Json) -> float | None:
-    """Return when the stage that gathers the branches has started, since the submission."""
+def find_started_gather(report: Json) -> Json | None:
+    """Return the stage that gathers the branches, once one of its tasks has finished."""
     for stage in report["stages"]:
         if stage["name"].startswith("gather") and stage["finished_task_count"]:
-            return float(stage["start_seconds"])
+            return dict(stage)
     return None
 
 
@@ -144,6 +145,7 @@ class JobRun:
         replace_disks = self.cluster.replace_coordinator_disks
         if has_faults:
             steps += [
+                (WORKER_LOSS_FRACTION, self.cluster.replace_worker),
                 (EARLY_KILL_FRACTION, lambda: self.inject_fault("kill", kill_leader)),
                 (
                     DISK_LOSS_FRACTION,
@@ -178,7 +180,7 @@ class JobRun:
                 )
             if steps and task_count > steps[0][0] * night.estimate_task_count(report):
                 steps.pop(0)[1]()
-            elif not has_cohort_started and find_cohort_start(report):
+            elif not has_cohort_started and find_started_gather(report):
                 has_cohort_started = True
                 self.sample_heap()
             else:
@@ -199,15 +201,18 @@ class JobRun:
             self.record_figure(f"{role}_cpu_seconds", cpu_seconds)
         end_seconds = max(stage["end_seconds"] for stage in stages)
         self.record_figure("commit_seconds", report["wall_seconds"] - end_seconds)
-        if cohort_seconds := find_cohort_start(report):
+        if gather := find_started_gather(report):
             self.record_figure(
                 "cached_branches", report["branch_counts"]["cached_count"]
             )
+            offset_seconds = (
+                report["submitted_epoch_seconds"] - self.start_epoch_seconds
+            )
             self.record_figure(
-                "cohort_start_seconds",
-                report["submitted_epoch_seconds"]
-                - self.start_epoch_seconds
-                + cohort_seconds,
+                "cohort_start_seconds", offset_seconds + gather["start_seconds"]
+            )
+            self.record_figure(
+                "gather_end_seconds", offset_seconds + gather["end_seconds"]
             )
 
     def read_output(
@@ -394,7 +399,7 @@ def main() -> int:
             help=f"of the {name} count of the case sequencing",
         )
     add("--disk-gib", type=parse_positive_count, default=12, help="of all workers")
-    add("--no-faults", dest="faults", action="store_false", help="kills no coordinator")
+    add("--no-faults", dest="faults", action="store_false", help="kills no process")
     add("--installation", type=Path, help="a built release; default: this checkout")
     add(
         "--jvm-options",

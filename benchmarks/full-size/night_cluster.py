@@ -90,6 +90,7 @@ class NightCluster:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.killed_cpu_seconds: Counter[str] = Counter()
         self.leader_index = 0
+        self.worker_options: list[str] = []
 
     def start_process(self, name: str, *arguments: str, jvm_options: str = "") -> None:
         role = arguments[0]
@@ -118,7 +119,21 @@ class NightCluster:
             f" -Xlog:gc,gc+liveness=trace:file={gc_log}::filecount=0",
         )
 
+    def start_worker(self, index: int) -> None:
+        self.start_process(
+            f"worker-{index}",
+            "worker",
+            *self.group_options,
+            *self.worker_options,
+            f"--pool={index}",
+        )
+
     def start_processes(self, fleet: Fleet, disk_gib: int) -> None:
+        self.worker_options = [
+            f"--cores={fleet.core_count}",
+            f"--memory={fleet.heap_mb}m",
+            f"--disk-budget={disk_gib * 1024 // fleet.worker_count}m",
+        ]
         self.run_command("credentials", "create", self.credentials)
         self.start_process(
             "store", "store", f"--port={self.store_port}", "--bucket=spotline"
@@ -126,15 +141,7 @@ class NightCluster:
         for index in range(COORDINATOR_COUNT):
             self.start_coordinator(index)
         for index in range(fleet.worker_count):
-            self.start_process(
-                f"worker-{index}",
-                "worker",
-                *self.group_options,
-                f"--cores={fleet.core_count}",
-                f"--memory={fleet.heap_mb}m",
-                f"--disk-budget={disk_gib * 1024 // fleet.worker_count}m",
-                f"--pool={index}",
-            )
+            self.start_worker(index)
         wait_until(
             lambda: len(self.get_json("/v1/cluster")["workers"]) == fleet.worker_count,
             START_TIMEOUT_SECONDS,
@@ -169,10 +176,16 @@ class NightCluster:
         self.kill_process(f"coordinator-{index}")
         self.start_coordinator(index)
 
+    def replace_worker(self) -> None:
+        self.kill_process("worker-0")
+        shutil.rmtree(self.data_directory / "worker-0")
+        self.start_worker(0)
+
     def replace_coordinator_disks(self) -> None:
         """The command saves the 20 s for which a new group would watch the old lease."""
         for index in range(COORDINATOR_COUNT):
             self.kill_process(f"coordinator-{index}")
+        for index in range(COORDINATOR_COUNT):
             shutil.rmtree(self.data_directory / f"coordinator-{index}")
         self.run_command("coordinator", "recover", f"--store={BUCKET_URI}/cluster")
         for index in range(COORDINATOR_COUNT):
