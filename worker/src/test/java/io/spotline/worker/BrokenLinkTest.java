@@ -2,6 +2,7 @@ package io.spotline.worker;
 
 import static io.spotline.protocol.message.WorkerEvent.EventCase.NEEDS_FORWARDERS;
 import static io.spotline.protocol.message.WorkerEvent.EventCase.PEER_UNREACHABLE;
+import static io.spotline.protocol.message.WorkerEvent.EventCase.SLOW_FETCH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.LeaderMessage;
@@ -103,6 +104,17 @@ class BrokenLinkTest extends TestCluster {
                 report = reader.session().awaitEvent(PEER_UNREACHABLE).getPeerUnreachable();
             } while (!report.getIsSlow() || report.getFollowsResponse());
             assertThat(report.getWorkerId()).isEqualTo(holder.getPeer().getWorkerId());
+        }
+    }
+
+    @Test
+    void reportsASlowHolderLongBeforeThePeerTimeout() throws Exception {
+        try (FaultyLinkProxy proxy =
+                new FaultyLinkProxy(holder.getPeer(), Fault.SLOW, Integer.MAX_VALUE)) {
+            startFetch(proxy);
+
+            assertThat(reader.session().awaitEvent(SLOW_FETCH).getSlowFetch().getHolderId())
+                    .isEqualTo(holder.getPeer().getWorkerId());
         }
     }
 

@@ -84,7 +84,7 @@ final class WorkerEventRouter {
                             worker, event.getPublishingAttemptId());
             case UPLOAD_STARTED ->
                     components.workerEvents.applyUpload(worker, event.getUploadStarted());
-            case SLOW_FETCH -> components.health.recordSlowFetch(event.getSlowFetch());
+            case SLOW_FETCH -> components.health.recordSlowFetch(worker, event.getSlowFetch());
             case LINK_PROBE_RESULT ->
                     components.health.recordProbeResult(worker, event.getLinkProbeResult());
             case EVENT_NOT_SET -> {}

@@ -71,10 +71,6 @@ public final class HealthMonitor implements JobListener {
     private static final long MAX_OUTAGE_GAP_MICROS = 20_000_000;
 
     private static final long STRAGGLER_SUSPICION_MICROS = 30_000_000;
-    private static final long MIN_SUSPECT_REQUEST_MICROS = 2_000_000;
-
-    private static final String SPLIT_REASON =
-            "the fleet has split, and it does not reach the side that continues";
 
     private static final int JOB_QUARANTINE_THRESHOLD = 2;
 
@@ -106,6 +102,7 @@ public final class HealthMonitor implements JobListener {
     private final SpeedComparison speeds;
     private final ProbeRounds rounds;
     private final SplitDetector splits;
+    private final OutlierCheck outliers;
     private final Suspects suspects;
     private final Readmissions readmissions;
     private final DepartedWorkers departedWorkers;
@@ -135,6 +132,7 @@ public final class HealthMonitor implements JobListener {
         speeds = new SpeedComparison(outbox);
         rounds = new ProbeRounds(outbox);
         splits = new SplitDetector(fleet, rounds, traffic);
+        outliers = new OutlierCheck(links, rounds);
         WorkerProber prober = new WorkerProber(fleet, rounds);
         suspects = new Suspects(fleet, prober, traffic);
         readmissions = new Readmissions(prober);
@@ -146,11 +144,11 @@ public final class HealthMonitor implements JobListener {
         long nowMicros = outbox.getNowMicros();
         Verdict verdict = departedWorkers.restoreWorker(worker, nowMicros);
         if (verdict == null && countSeparatedWorkers() > 0) {
-            verdict = new Verdict(WorkerHealth.UNREACHABLE, SPLIT_REASON, nowMicros, true, 0);
+            verdict = Verdict.createForSplit(nowMicros);
         }
         if (verdict != null) {
             verdictsByWorker.put(worker, verdict);
-            fleet.setHealth(worker, verdict.health());
+            fleet.setHealth(worker, verdict.getHealth(nowMicros));
             inheritingWorkers.add(worker);
         } else if (hasReconnected) {
             suspects.addSuspect(worker, nowMicros);
@@ -161,9 +159,16 @@ public final class HealthMonitor implements JobListener {
         rounds.recordResult(worker, result);
     }
 
-    public void recordSlowFetch(SlowFetch report) {
-        WorkerState holder = fleet.findWorker(report.getHolderId());
-        if (holder != null && report.getRequestMicros() >= MIN_SUSPECT_REQUEST_MICROS) {
+    public void recordSlowFetch(WorkerState reader, SlowFetch report) {
+        // A request that has ended delays nothing any more.
+        if (report.getAttemptId() == 0) {
+            recordSlowPeer(reader, report.getHolderId());
+        }
+    }
+
+    private void recordSlowPeer(WorkerState reader, long holderId) {
+        WorkerState holder = fleet.findWorker(holderId);
+        if (holder != null && reader.isHealthy()) {
             suspects.addSuspect(holder, outbox.getNowMicros());
         }
     }
@@ -198,9 +203,7 @@ public final class HealthMonitor implements JobListener {
         if (!report.getIsSlow() && !report.getIsForwarded()) {
             splits.addReport(link, outbox.getNowMicros());
         }
-        if (reader.isHealthy()) {
-            suspects.addSuspect(holder, outbox.getNowMicros());
-        }
+        recordSlowPeer(reader, holder.id);
         if (!(report.getIsSlow() && traffic.isServing(holder, outbox.getNowMicros()))
                 && !traffic.isOverloaded(holder, outbox.getNowMicros())
                 && !traffic.isOverloaded(reader, outbox.getNowMicros())) {
@@ -301,11 +304,7 @@ public final class HealthMonitor implements JobListener {
         if (split != null) {
             separateSides(split, listener);
         }
-        for (Fault fault : suspects.reviewSuspects(outbox.getNowMicros())) {
-            if (!splits.isSurveying() && canDrainWorker(fault.worker())) {
-                startQuarantine(fault.worker(), WorkerHealth.DEGRADED, fault.reason(), listener);
-            }
-        }
+        reviewSuspects(listener);
         reviewLinks(listener);
         for (SlowWorker slow : speeds.reviewSpeeds()) {
             if (canDrainWorker(slow.worker())) {
@@ -316,29 +315,52 @@ public final class HealthMonitor implements JobListener {
                 long endMicros = countQuarantine(slow.worker(), SHORT_QUARANTINE_MICROS);
                 applyVerdict(
                         slow.worker(),
-                        new Verdict(
-                                WorkerHealth.SLOW, reason, endMicros, false, slow.referenceSpeed()),
+                        Verdict.createForSpeed(reason, endMicros, slow.referenceSpeed()),
                         listener);
             }
         }
         reviewStoreAccess(listener);
     }
 
+    private void reviewSuspects(Listener listener) {
+        long nowMicros = outbox.getNowMicros();
+        for (Fault fault : suspects.reviewSuspects(nowMicros)) {
+            WorkerState worker = fault.worker();
+            if (splits.isSurveying()
+                    || !(worker.health == WorkerHealth.BROKEN_LINKS || canDrainWorker(worker))) {
+                continue;
+            }
+            Verdict earlier = verdictsByWorker.get(worker);
+            long endMicros =
+                    earlier != null
+                            ? earlier.minEndMicros()
+                            : countQuarantine(worker, QUARANTINE_MICROS);
+            long drainEndMicros =
+                    DrainDeadline.computeDeadline(worker, fleet.getSlotCount(), nowMicros);
+            applyVerdict(
+                    worker,
+                    Verdict.createForProbes(fault.reason(), endMicros, drainEndMicros),
+                    listener);
+        }
+        verdictsByWorker.forEach(
+                (worker, verdict) -> {
+                    if (worker.health != verdict.getHealth(nowMicros)) {
+                        changeHealth(worker, verdict.getHealth(nowMicros), listener);
+                    }
+                });
+    }
+
     private void separateSides(Split split, Listener listener) {
         keptWorkerCount = split.keptWorkers().size();
         for (WorkerState worker : split.keptWorkers()) {
-            // The split explains the links of this worker that have failed.
-            if (worker.isRegistered && worker.health == WorkerHealth.BROKEN_LINKS) {
-                endQuarantine(worker, listener);
-            }
+            // The split may explain this verdict, so the worker is probed at once.
+            verdictsByWorker.computeIfPresent(worker, (_, verdict) -> verdict.withMinEnd(0));
         }
+        suspects.cancelProbes();
         links.removeAllReports();
         for (WorkerState worker : split.separatedWorkers()) {
             long endMicros = countQuarantine(worker, SHORT_QUARANTINE_MICROS);
-            applyVerdict(
-                    worker,
-                    new Verdict(WorkerHealth.UNREACHABLE, SPLIT_REASON, endMicros, true, 0),
-                    listener);
+            applyVerdict(worker, Verdict.createForSplit(endMicros), listener);
         }
     }
 
@@ -360,12 +382,12 @@ public final class HealthMonitor implements JobListener {
             String reason = link.reader() + " cannot reach " + link.holder() + " on any route";
             startQuarantine(worker, WorkerHealth.UNREACHABLE, reason, listener);
         }
-        Outlier outlier = links.findOutlier(fleet.getWorkerCount(), outbox.getNowMicros());
         // A slow network also makes links time out, and its slow ones are not in the comparison.
-        if (outlier != null
-                && !isNetworkSlow
-                && !splits.isSearching()
-                && canDrainWorker(outlier.worker())) {
+        Outlier outlier =
+                isNetworkSlow || splits.isSearching()
+                        ? null
+                        : outliers.pollOutlier(fleet.getWorkerCount(), outbox.getNowMicros());
+        if (outlier != null && canDrainWorker(outlier.worker())) {
             String reason = "its links to " + outlier.failedLinkCount() + " peers are broken";
             startQuarantine(outlier.worker(), WorkerHealth.BROKEN_LINKS, reason, listener);
         }
@@ -462,7 +484,7 @@ public final class HealthMonitor implements JobListener {
     private void startQuarantine(
             WorkerState worker, WorkerHealth health, String reason, Listener listener) {
         long endMicros = countQuarantine(worker, QUARANTINE_MICROS);
-        applyVerdict(worker, new Verdict(health, reason, endMicros, false, 0), listener);
+        applyVerdict(worker, Verdict.createForLinks(health, reason, endMicros), listener);
     }
 
     /** Returns the earliest end of the quarantine of {@code worker} that starts now. */
@@ -478,7 +500,7 @@ public final class HealthMonitor implements JobListener {
         verdictsByWorker.put(worker, verdict);
         readmissions.removeWorker(worker);
         announceQuarantine(worker, verdict.reason());
-        changeHealth(worker, verdict.health(), listener);
+        changeHealth(worker, verdict.getHealth(outbox.getNowMicros()), listener);
     }
 
     private long computeEnd(long baseMicros, int earlierCount) {
@@ -496,7 +518,7 @@ public final class HealthMonitor implements JobListener {
             WorkerState worker = entry.getKey();
             Verdict verdict = entry.getValue();
             boolean isNeeded =
-                    worker.isUnreachable()
+                    verdict.health() == WorkerHealth.UNREACHABLE
                             ? isEveryWorkerQuarantined
                                     || (verdict.isSeparated() && isOtherSideLarger)
                             : !canSpareWorkers(verdictsByWorker.size())

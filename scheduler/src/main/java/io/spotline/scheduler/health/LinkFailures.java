@@ -45,7 +45,11 @@ final class LinkFailures {
         }
     }
 
-    record Outlier(WorkerState worker, int failedLinkCount) {}
+    record Outlier(WorkerState worker, Set<WorkerState> peers) {
+        int failedLinkCount() {
+            return peers.size();
+        }
+    }
 
     record Period(long firstReportMicros, long lastReportMicros) {}
 
@@ -194,7 +198,7 @@ final class LinkFailures {
             return null;
         }
         List<Outlier> candidates = new ArrayList<>();
-        peersByWorker.forEach((worker, peers) -> candidates.add(new Outlier(worker, peers.size())));
+        peersByWorker.forEach((worker, peers) -> candidates.add(new Outlier(worker, peers)));
         Outlier worst =
                 Collections.max(candidates, Comparator.comparingInt(Outlier::failedLinkCount));
         // Each link is counted at both of its ends.

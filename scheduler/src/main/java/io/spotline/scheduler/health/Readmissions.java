@@ -1,9 +1,11 @@
 package io.spotline.scheduler.health;
 
+import io.spotline.scheduler.health.WorkerProber.Outcome;
 import io.spotline.scheduler.health.WorkerProber.Probe;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** Probes the workers that are quarantined for their links or their disk, until they pass. */
 final class Readmissions {
@@ -12,6 +14,10 @@ final class Readmissions {
 
     private static final long SPEED_PROBE_INTERVAL_MICROS = 10_000_000;
 
+    /** References can be slow by chance, whereas a slow network stays so. */
+    private static final int MIN_EQUAL_PROBE_COUNT = 3;
+
+    private final Map<WorkerState, Integer> equalProbeCountsByWorker = new HashMap<>();
     private final Map<WorkerState, Probe> probesByWorker = new HashMap<>();
     private final Map<WorkerState, Long> nextProbeMicrosByWorker = new HashMap<>();
     private final WorkerProber prober;
@@ -26,7 +32,8 @@ final class Readmissions {
         if (probe == null) {
             if (nowMicros >= nextProbeMicrosByWorker.getOrDefault(worker, 0L)) {
                 probesByWorker.put(
-                        worker, prober.startProbe(worker, !verdict.isSeparated(), nowMicros));
+                        worker,
+                        prober.startProbe(worker, !verdict.isSeparated(), Set.of(), nowMicros));
             }
             return false;
         }
@@ -34,14 +41,22 @@ final class Readmissions {
             return false;
         }
         probesByWorker.remove(worker);
+        Outcome outcome = WorkerProber.evaluateProbe(probe);
+        int equalCount =
+                outcome.isAsFastAsOthers()
+                        ? equalProbeCountsByWorker.getOrDefault(worker, 0) + 1
+                        : 0;
+        equalProbeCountsByWorker.put(worker, equalCount);
         long intervalMicros =
                 verdict.isSeparated() ? SPLIT_PROBE_INTERVAL_MICROS : SPEED_PROBE_INTERVAL_MICROS;
         nextProbeMicrosByWorker.put(worker, nowMicros + intervalMicros);
-        return WorkerProber.evaluateProbe(probe).hasPassed();
+        return outcome.isFast()
+                || equalCount >= (verdict.isSeparated() ? 1 : MIN_EQUAL_PROBE_COUNT);
     }
 
     void removeWorker(WorkerState worker) {
         probesByWorker.remove(worker);
         nextProbeMicrosByWorker.remove(worker);
+        equalProbeCountsByWorker.remove(worker);
     }
 }

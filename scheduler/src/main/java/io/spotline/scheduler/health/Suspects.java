@@ -4,8 +4,10 @@ import io.spotline.scheduler.health.WorkerProber.Outcome;
 import io.spotline.scheduler.health.WorkerProber.Probe;
 import io.spotline.scheduler.model.Attempt;
 import io.spotline.scheduler.model.Fleet;
+import io.spotline.scheduler.model.WorkerHealth;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,13 +33,18 @@ final class Suspects {
     /** Doubles with each probe of one worker that shows no fault. */
     private static final long PROBE_INTERVAL_MICROS = 5_000_000;
 
+    /** The same if the worker was slow, and the probe shows neither a fault nor a slow network. */
+    private static final long RETRY_INTERVAL_MICROS = 250_000;
+
     private static final int MAX_INTERVAL_DOUBLING_COUNT = 4;
 
     record Fault(WorkerState worker, String reason) {}
 
+    private record Suspicion(long lastMicros, int symptomCount) {}
+
     private record Backoff(long endMicros, int probeCount) {}
 
-    private final Map<WorkerState, Long> suspicionMicrosByWorker = new LinkedHashMap<>();
+    private final Map<WorkerState, Suspicion> suspicionsByWorker = new LinkedHashMap<>();
     private final Map<WorkerState, Probe> probesByWorker = new LinkedHashMap<>();
     private final Map<WorkerState, Backoff> backoffsByWorker = new HashMap<>();
     private final Fleet fleet;
@@ -55,14 +62,24 @@ final class Suspects {
     }
 
     void addSuspect(WorkerState worker, long nowMicros) {
-        suspicionMicrosByWorker.put(worker, nowMicros);
+        suspicionsByWorker.merge(
+                worker,
+                new Suspicion(nowMicros, 1),
+                (earlier, _) -> new Suspicion(nowMicros, earlier.symptomCount() + 1));
     }
 
     /** A worker that loses its registration during a probe has failed it. */
     void removeWorker(WorkerState worker) {
-        suspicionMicrosByWorker.remove(worker);
+        suspicionsByWorker.remove(worker);
         backoffsByWorker.remove(worker);
         worker.hasFailedProbe |= probesByWorker.remove(worker) != null;
+    }
+
+    /** Call after a split, whose other side may have been their references. */
+    void cancelProbes() {
+        probesByWorker.clear();
+        suspicionsByWorker.clear();
+        fleet.getWorkers().forEach(worker -> worker.hasFailedProbe = false);
     }
 
     /** Starts the probes that are due, and returns the workers that have failed their second. */
@@ -77,18 +94,26 @@ final class Suspects {
             nextScanMicros = nowMicros + SCAN_INTERVAL_MICROS;
             addWaitingWorkers(nowMicros);
         }
-        suspicionMicrosByWorker
+        suspicionsByWorker
                 .values()
-                .removeIf(micros -> nowMicros - micros > SUSPICION_EXPIRY_MICROS);
+                .removeIf(
+                        suspicion -> nowMicros - suspicion.lastMicros() > SUSPICION_EXPIRY_MICROS);
         budgetMicros =
                 Math.max(
                         budgetMicros,
                         nowMicros - MAX_BURST_PROBE_COUNT * MEAN_START_INTERVAL_MICROS);
-        for (WorkerState worker : suspicionMicrosByWorker.keySet()) {
+        List<WorkerState> workers =
+                suspicionsByWorker.entrySet().stream()
+                        .sorted(Comparator.comparingInt(entry -> -entry.getValue().symptomCount()))
+                        .map(Map.Entry::getKey)
+                        .toList();
+        for (WorkerState worker : workers) {
             if (isProbeDue(worker, nowMicros)
                     && (worker.hasFailedProbe || budgetMicros < nowMicros)) {
                 budgetMicros += MEAN_START_INTERVAL_MICROS;
-                probesByWorker.put(worker, prober.startProbe(worker, true, nowMicros));
+                probesByWorker.put(
+                        worker,
+                        prober.startProbe(worker, true, suspicionsByWorker.keySet(), nowMicros));
             }
         }
         return faults;
@@ -96,7 +121,9 @@ final class Suspects {
 
     private boolean isProbeDue(WorkerState worker, long nowMicros) {
         Backoff backoff = backoffsByWorker.get(worker);
-        if (!worker.isHealthy() || isExcused(worker, nowMicros)) {
+        // A worker that is drained for its links may also be too slow to deliver its data.
+        if (!(worker.isHealthy() || worker.health == WorkerHealth.BROKEN_LINKS)
+                || isExcused(worker, nowMicros)) {
             worker.hasFailedProbe = false;
             return false;
         }
@@ -108,7 +135,8 @@ final class Suspects {
     private boolean isExcused(WorkerState worker, long nowMicros) {
         return worker.isCold(nowMicros)
                 || worker.isDraining
-                || traffic.isOverloaded(worker, nowMicros);
+                || traffic.isOverloaded(worker, nowMicros)
+                || traffic.isServingQuickly(worker, nowMicros);
     }
 
     private void finishProbe(Probe probe, long nowMicros, List<Fault> faults) {
@@ -124,10 +152,19 @@ final class Suspects {
         if (fault != null) {
             faults.add(new Fault(worker, fault));
         }
-        worker.hasFailedProbe = false;
         int probeCount = backoffsByWorker.getOrDefault(worker, new Backoff(0, 0)).probeCount();
+        boolean needsRetry =
+                fault == null
+                        && !outcome.isFast()
+                        && !outcome.isAsFastAsOthers()
+                        && probeCount < MAX_INTERVAL_DOUBLING_COUNT;
+        worker.hasFailedProbe &= needsRetry;
+        if (worker.hasFailedProbe) {
+            addSuspect(worker, nowMicros);
+        }
         long intervalMicros =
-                PROBE_INTERVAL_MICROS << Math.min(probeCount, MAX_INTERVAL_DOUBLING_COUNT);
+                (needsRetry ? RETRY_INTERVAL_MICROS : PROBE_INTERVAL_MICROS)
+                        << Math.min(probeCount, MAX_INTERVAL_DOUBLING_COUNT);
         backoffsByWorker.put(worker, new Backoff(nowMicros + intervalMicros, probeCount + 1));
     }
 

@@ -19,13 +19,22 @@ final class TrafficPeaks {
     /** Longer traffic is the job's normal load, which must not hide a broken link. */
     private static final long MAX_PEAK_MICROS = 40_000_000;
 
+    /** Per report. No link or disk that fails its probes serves this much. */
+    private static final long MIN_QUICK_BYTES = 8 << 20;
+
+    private static final long MAX_QUICK_REPORT_AGE_MICROS = 2_500_000;
+
     private record Peak(long startMicros, long reportMicros) {}
 
     private final Map<WorkerState, Peak> peaksByWorker = new HashMap<>();
     private final Map<WorkerState, Long> reportMicrosByWorker = new HashMap<>();
+    private final Map<WorkerState, Long> quickReportMicrosByWorker = new HashMap<>();
 
     void addUsage(WorkerState worker, NetworkUsage usage, long nowMicros) {
         reportMicrosByWorker.put(worker, nowMicros);
+        if (usage.getByteCount() >= MIN_QUICK_BYTES) {
+            quickReportMicrosByWorker.put(worker, nowMicros);
+        }
         if (usage.getCpuMicros() >= MIN_CPU_MICROS * Math.ceilDiv(worker.slotCount, 4)) {
             Peak peak = findPeak(worker, nowMicros);
             peaksByWorker.put(
@@ -44,6 +53,11 @@ final class TrafficPeaks {
         return reportMicros != null && nowMicros - reportMicros < MAX_REPORT_AGE_MICROS;
     }
 
+    boolean isServingQuickly(WorkerState worker, long nowMicros) {
+        Long reportMicros = quickReportMicrosByWorker.get(worker);
+        return reportMicros != null && nowMicros - reportMicros < MAX_QUICK_REPORT_AGE_MICROS;
+    }
+
     private @Nullable Peak findPeak(WorkerState worker, long nowMicros) {
         Peak peak = peaksByWorker.get(worker);
         return peak != null && nowMicros - peak.reportMicros() < MAX_REPORT_AGE_MICROS
@@ -54,5 +68,6 @@ final class TrafficPeaks {
     void removeWorker(WorkerState worker) {
         peaksByWorker.remove(worker);
         reportMicrosByWorker.remove(worker);
+        quickReportMicrosByWorker.remove(worker);
     }
 }

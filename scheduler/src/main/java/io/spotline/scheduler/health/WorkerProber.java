@@ -5,8 +5,10 @@ import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +32,14 @@ final class WorkerProber {
     /** A machine with this much traffic in all shares its link with the probe. */
     private static final long MIN_BUSY_BYTES_PER_SECOND = 4 << 20;
 
-    /** A probe can neither pass nor show a fault, as when the references do not reply either. */
-    record Outcome(boolean hasPassed, @Nullable String fault) {}
+    /**
+     * A probe can show neither speed nor a fault, as when the references do not reply either.
+     *
+     * @param isFast whether the worker's links have the rate of a healthy worker
+     * @param isAsFastAsOthers whether they work, and are not much slower than those of the
+     *     references
+     */
+    record Outcome(boolean isFast, boolean isAsFastAsOthers, @Nullable String fault) {}
 
     record Probe(WorkerState worker, ProbeRound round) {}
 
@@ -44,16 +52,21 @@ final class WorkerProber {
         this.rounds = rounds;
     }
 
-    /** Without {@code measuresSpeed}, any reply of a peer suffices. */
-    Probe startProbe(WorkerState worker, boolean measuresSpeed, long nowMicros) {
+    /**
+     * Without {@code measuresSpeed}, any reply of a peer suffices. Suspects are no references if
+     * others are.
+     */
+    Probe startProbe(
+            WorkerState worker, boolean measuresSpeed, Set<WorkerState> suspects, long nowMicros) {
         List<WorkerState> references = new ArrayList<>(fleet.getWorkersByLoad());
         references.remove(worker);
         Collections.shuffle(references, random);
         references.sort(
-                (left, right) ->
-                        Boolean.compare(
-                                left.isSuspect(nowMicros) || left.isCold(nowMicros),
-                                right.isSuspect(nowMicros) || right.isCold(nowMicros)));
+                Comparator.comparing(
+                        other ->
+                                suspects.contains(other)
+                                        || other.isSuspect(nowMicros)
+                                        || other.isCold(nowMicros)));
         int referenceCount = Math.min(REFERENCE_COUNT, references.size());
         ProbeRound round = new ProbeRound();
         for (int index = 0; index < referenceCount; index++) {
@@ -73,7 +86,7 @@ final class WorkerProber {
         List<WorkerState> references = round.getPeersByWorker().getOrDefault(worker, List.of());
         List<WorkerState> repliers = references.stream().filter(round::hasResult).toList();
         if (repliers.isEmpty()) {
-            return new Outcome(references.isEmpty(), null);
+            return new Outcome(references.isEmpty(), references.isEmpty(), null);
         }
         List<Link> referenceLinks =
                 round.listMeasuredLinks().stream().filter(link -> !link.includes(worker)).toList();
@@ -85,21 +98,21 @@ final class WorkerProber {
         if (!round.hasResult(worker)) {
             return new Outcome(
                     false,
+                    false,
                     isComparable && repliers.size() == references.size()
                             ? "its disk or its link is slow: it answers no probe in time"
                             : null);
         }
         long receiveRate = findMedian(repliers, peer -> round.getBytesPerSecond(worker, peer));
         long sendRate = findMedian(repliers, peer -> round.getBytesPerSecond(peer, worker));
-        long passingRate =
-                Math.clamp(referenceRate / MAX_RECOVERED_FACTOR, 1, MIN_RECOVERED_BYTES_PER_SECOND);
         long slowRate = Math.min(MAX_SLOW_BYTES_PER_SECOND, referenceRate / MIN_SLOW_FACTOR);
         // A full link in either direction also delays the requests of the other one.
         boolean isBusy =
                 round.getResult(worker).getTotalBytesPerSecond() >= MIN_BUSY_BYTES_PER_SECOND;
         long rate = Math.min(receiveRate, sendRate);
         return new Outcome(
-                rate >= passingRate,
+                rate >= MIN_RECOVERED_BYTES_PER_SECOND,
+                rate > referenceRate / MAX_RECOVERED_FACTOR,
                 isComparable && !isBusy && rate < slowRate
                         ? "its link is slow: it receives %d kB/s and sends %d kB/s per peer, and other workers %d kB/s"
                                 .formatted(

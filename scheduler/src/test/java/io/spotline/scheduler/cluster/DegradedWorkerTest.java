@@ -5,6 +5,7 @@ import static io.spotline.scheduler.cluster.ScriptedNetwork.FAST_BYTES_PER_SECON
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.Registration;
+import io.spotline.protocol.message.SlowFetch;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
@@ -13,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Worker 1 has a slow link or disk, or only looks as if it had. */
@@ -98,6 +100,36 @@ class DegradedWorkerTest {
         assertThat(network.everQuarantinedIds).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"50000000, 1, true", "1000, 1, true", "50000000, 600, false"})
+    void rebuildsItsPartitionsUnlessTheLinkDeliversThemEarlier(
+            long partitionBytes, long computeSeconds, boolean isRebuilt) {
+        cluster.partitionBytes = partitionBytes;
+        cluster.computeMicros = 1_000_000 * computeSeconds;
+        cluster.submitChain(3, WORKER_COUNT, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.finishStagesBefore(1);
+        setFirstWorkersRates(SLOW_BYTES_PER_SECOND, SLOW_BYTES_PER_SECOND);
+
+        cluster.reportEvent(
+                2, WorkerEvent.newBuilder().setSlowFetch(SlowFetch.newBuilder().setHolderId(1)));
+        network.advanceSeconds(7);
+
+        assertThat(network.listQuarantinedIds()).containsExactly(1L);
+        assertThat(listSourceLeases()).hasSize(isRebuilt ? 1 : 0);
+    }
+
+    @Test
+    void readmitsAWorkerOnlyIfTheOthersStayAsSlowAsItIs() {
+        quarantineFirstWorker();
+        network.advanceSeconds(25);
+        network.bytesPerSecond = (_, _) -> SLOW_BYTES_PER_SECOND;
+
+        network.advanceSeconds(10);
+        assertThat(network.listQuarantinedIds()).containsExactly(1L);
+        network.advanceSeconds(30);
+        assertThat(network.listQuarantinedIds()).isEmpty();
+    }
+
     @Test
     void probesNoLinkOfAFleetWithoutSymptoms() {
         cluster.submitChain(2, WORKER_COUNT, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
@@ -129,11 +161,10 @@ class DegradedWorkerTest {
         network.advanceSeconds(6);
         assertThat(network.listQuarantinedIds()).isEmpty();
 
-        for (int second = 0; second < 2; second++) {
-            cluster.reportEvent(1);
-            LongStream.rangeClosed(2, 4).forEach(readerId -> network.reportFailure(readerId, 1));
-            network.advanceSeconds(1);
-        }
+        setFirstWorkersRates(SLOW_BYTES_PER_SECOND, SLOW_BYTES_PER_SECOND);
+        network.reportFailure(2, 1);
+        network.advanceSeconds(6);
+        setFirstWorkersRates(FAST_BYTES_PER_SECOND, FAST_BYTES_PER_SECOND);
         network.advanceSeconds(50);
         assertThat(network.listQuarantinedIds()).containsExactly(1L);
     }

@@ -89,6 +89,15 @@ class WorkerHealthTest {
         cluster.reportEvent(readerId, WorkerEvent.newBuilder().setPeerUnreachable(report));
     }
 
+    /** Fails all probes of worker 1's links, until just after its verdict. */
+    private void confirmBrokenLinks() {
+        network.bytesPerSecond =
+                (readerId, holderId) ->
+                        readerId == 1 || holderId == 1 ? 0 : ScriptedNetwork.FAST_BYTES_PER_SECOND;
+        network.advanceSeconds(3);
+        network.bytesPerSecond = (_, _) -> ScriptedNetwork.FAST_BYTES_PER_SECOND;
+    }
+
     /** Lets the pending transfers succeed, and returns their workers' ids for {@code kind}. */
     private List<Long> finishTransfers(TransferKind kind) {
         List<Long> workerIds = new ArrayList<>();
@@ -209,7 +218,7 @@ class WorkerHealthTest {
             assertThat(listQuarantinedIds()).isEmpty();
 
             reportLinkFailure(4, 1, true);
-            cluster.advanceTime(1_000_000);
+            confirmBrokenLinks();
             cluster.advanceTime((expectedSeconds - 1) * 1_000_000L);
             assertThat(listQuarantinedIds()).containsExactly(1L);
             assertNamedInReport(1, "links to 3 peers are broken");
@@ -220,10 +229,19 @@ class WorkerHealthTest {
     }
 
     @Test
+    void keepsAWorkerWhoseFailedLinksPassAProbe() {
+        LongStream.rangeClosed(2, 6).forEach(readerId -> reportLinkFailure(readerId, 1, true));
+
+        network.advanceSeconds(10);
+
+        assertThat(network.everQuarantinedIds).isEmpty();
+    }
+
+    @Test
     void resetsTheQuarantineDurationAfterAHealthyPeriod() {
         for (int round = 0; round < 3; round++) {
             LongStream.rangeClosed(2, 4).forEach(readerId -> reportLinkFailure(readerId, 1, true));
-            cluster.advanceTime(1_000_000);
+            confirmBrokenLinks();
             assertThat(listQuarantinedIds()).containsExactly(1L);
 
             network.advanceSeconds(31);

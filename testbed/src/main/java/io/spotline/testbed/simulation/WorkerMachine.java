@@ -1,6 +1,7 @@
 package io.spotline.testbed.simulation;
 
 import io.spotline.protocol.message.NetworkUsage;
+import io.spotline.protocol.message.SlowFetch;
 import io.spotline.protocol.message.WorkerEvent;
 import java.util.BitSet;
 
@@ -15,6 +16,7 @@ final class WorkerMachine {
     /** A new JVM's first fetches and handshakes take this multiple of their CPU time. */
     private static final double COLD_FETCH_FACTOR = 6;
 
+    private static final double SLOW_PEER_SECONDS = 1.2;
     private static final double REPORT_INTERVAL_SECONDS = 2;
     private static final double TIMER_RESOLUTION_SECONDS = 1e-6;
 
@@ -39,6 +41,7 @@ final class WorkerMachine {
     private long servedRequestCount;
     private double servingCpuSeconds;
     private double nextReportSeconds;
+    private double nextSlowReportSeconds;
 
     WorkerMachine(SimulatedCluster cluster, SimulatedWorker worker, double coldStartSeconds) {
         remainingWarmupSeconds = coldStartSeconds;
@@ -78,7 +81,20 @@ final class WorkerMachine {
     double serveFetch(double byteCount, int requestCount) {
         recordServing(
                 byteCount, requestCount, network.computeFetchCpuSeconds(byteCount, requestCount));
-        return addFetch(outboundLink, byteCount, requestCount);
+        double seconds = addFetch(outboundLink, byteCount, requestCount);
+        // Real readers send this report. One from the holder has the same effect.
+        if (seconds > SLOW_PEER_SECONDS && cluster.clock.getNowSeconds() >= nextSlowReportSeconds) {
+            nextSlowReportSeconds = cluster.clock.getNowSeconds() + SLOW_PEER_SECONDS;
+            worker.scheduleAfter(
+                    SLOW_PEER_SECONDS,
+                    () ->
+                            worker.reportEvent(
+                                    WorkerEvent.newBuilder()
+                                            .setSlowFetch(
+                                                    SlowFetch.newBuilder()
+                                                            .setHolderId(worker.workerId))));
+        }
+        return seconds;
     }
 
     /** Returns the seconds until both ends have handled one request to {@code holder}. */
@@ -184,13 +200,21 @@ final class WorkerMachine {
         servingCpuSeconds += cpuSeconds;
         if (cluster.clock.getNowSeconds() >= nextReportSeconds && worker.isResponsive()) {
             nextReportSeconds = cluster.clock.getNowSeconds() + REPORT_INTERVAL_SECONDS;
+            // The rest still waits for the link.
+            double sentFraction =
+                    Math.min(
+                            1,
+                            network.linkBytesPerSecond() * REPORT_INTERVAL_SECONDS / servedBytes);
             worker.reportEvent(
                     WorkerEvent.newBuilder()
                             .setNetworkUsage(
                                     NetworkUsage.newBuilder()
-                                            .setByteCount((long) servedBytes)
-                                            .setRequestCount(servedRequestCount)
-                                            .setCpuMicros(EventQueue.toMicros(servingCpuSeconds))));
+                                            .setByteCount((long) (sentFraction * servedBytes))
+                                            .setRequestCount(
+                                                    Math.round(sentFraction * servedRequestCount))
+                                            .setCpuMicros(
+                                                    EventQueue.toMicros(
+                                                            sentFraction * servingCpuSeconds))));
             servedBytes = 0;
             servedRequestCount = 0;
             servingCpuSeconds = 0;

@@ -7,6 +7,7 @@ import io.spotline.protocol.message.PeerUnreachable;
 import io.spotline.protocol.message.ReadPriority;
 import io.spotline.protocol.message.ReadRequest;
 import io.spotline.protocol.message.ReadResponse;
+import io.spotline.protocol.message.SlowFetch;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.worker.concurrent.EventSink;
 import io.spotline.worker.concurrent.WorkerLoop;
@@ -38,6 +39,10 @@ final class RequestRouter {
     private static final Duration ROUTE_LIFETIME = Duration.ofSeconds(30);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration FAILURE_LIFETIME = Duration.ofSeconds(10);
+
+    /** A link is reported after this many ticks in which it is slow: 1 s by default. */
+    private static final int SLOW_TICKS_PER_REPORT = 20;
+
     private static final int FORWARDERS_PER_DIRECT_ATTEMPT = 3;
 
     /** A tick starts one hedge, and this many more for each that has just answered first. */
@@ -82,6 +87,7 @@ final class RequestRouter {
         int failedPathCount;
 
         int hedgeCount;
+        int slowTickCount;
         boolean hasUnreportedResponse;
         long reportNanos = System.nanoTime() - FAILURE_LIFETIME.toNanos();
 
@@ -100,6 +106,7 @@ final class RequestRouter {
         boolean removeCall(Call call) {
             boolean wasPending = calls.remove(call);
             isSlow &= !calls.isEmpty();
+            slowTickCount = isSlow ? slowTickCount : 0;
             return wasPending;
         }
 
@@ -384,6 +391,17 @@ final class RequestRouter {
         slowLinks.removeIf(link -> !link.wait.isSlow());
         // No handler may turn to a holder that is found slow in the same tick.
         slowLinks.forEach(link -> link.isSlow = true);
+        for (Link link : activeLinks) {
+            if (link.isSlow
+                    && !link.wait.hasOnlyCopies
+                    && ++link.slowTickCount % SLOW_TICKS_PER_REPORT == 0) {
+                events.reportEvent(
+                        WorkerEvent.newBuilder()
+                                .setSlowFetch(
+                                        SlowFetch.newBuilder()
+                                                .setHolderId(link.holder.getWorkerId())));
+            }
+        }
         Collections.shuffle(slowLinks);
         int hedgeBudget = 1 + HEDGES_PER_SUCCESSFUL_HEDGE * successfulHedgeCount;
         successfulHedgeCount = 0;
