@@ -35,7 +35,7 @@ final class LinkFailures {
     private static final long MAX_REPORT_AGE_MICROS = 1_000_000;
 
     /** An outlier has this many failed links, plus OUTLIER_FACTOR times the others' mean. */
-    private static final int MIN_FAILED_LINK_COUNT = 3;
+    static final int MIN_FAILED_LINK_COUNT = 3;
 
     private static final double OUTLIER_FACTOR = 4;
 

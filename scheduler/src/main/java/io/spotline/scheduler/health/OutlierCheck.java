@@ -12,7 +12,7 @@ final class OutlierCheck {
     private static final int MAX_LINK_COUNT = 8;
     private static final long TIMEOUT_MICROS = 1_500_000;
 
-    private record Check(Outlier outlier, ProbeRound round, int linkCount) {}
+    private record Check(Outlier outlier, ProbeRound round) {}
 
     private final LinkFailures links;
     private final ProbeRounds rounds;
@@ -42,9 +42,10 @@ final class OutlierCheck {
         check = null;
         WorkerState worker = current.outlier().worker();
         long workingCount = round.listMeasuredLinks().stream().filter(round::isWorking).count();
+        long failedCount = round.listMeasuredLinks().size() - workingCount;
         // Peers that have been lost or quarantined meanwhile no longer count.
         Outlier outlier = links.findOutlier(workerCount, nowMicros);
-        if (2 * workingCount >= current.linkCount()) {
+        if (failedCount < LinkFailures.MIN_FAILED_LINK_COUNT || failedCount <= workingCount) {
             links.removeFailures(worker);
             return null;
         }
@@ -58,11 +59,10 @@ final class OutlierCheck {
 
     private void startCheck(Outlier outlier) {
         ProbeRound round = new ProbeRound();
-        int linkCount = Math.min(MAX_LINK_COUNT, outlier.failedLinkCount());
         outlier.peers().stream()
-                .limit(linkCount)
+                .limit(MAX_LINK_COUNT)
                 .forEach(peer -> round.addLink(outlier.worker(), peer));
         rounds.startRound(round, TIMEOUT_MICROS, /* measuresSpeed= */ false);
-        check = new Check(outlier, round, linkCount);
+        check = new Check(outlier, round);
     }
 }

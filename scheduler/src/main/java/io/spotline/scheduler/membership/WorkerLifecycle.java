@@ -284,7 +284,9 @@ public final class WorkerLifecycle implements HealthMonitor.Listener {
     @Override
     public void handleHealthChange(WorkerState worker, WorkerHealth previousHealth) {
         if (worker.isUnreachable()) {
-            worker.partitions.forEach(worker.unreachablePartitions::add);
+            worker.partitions.stream()
+                    .toList()
+                    .forEach(partition -> catalog.keepUnreachableCopy(partition, worker));
             detachWorker(worker);
         } else if (previousHealth == WorkerHealth.UNREACHABLE) {
             worker.unreachablePartitions.forEach(partition -> catalog.addHolder(partition, worker));

@@ -176,7 +176,7 @@ public final class PartitionCatalog {
         } else if (partition instanceof Piece piece && !piece.isCurrent()) {
             deleteCopy(piece, worker);
         } else if (worker.isUnreachable()) {
-            worker.unreachablePartitions.add(partition);
+            keepUnreachableCopy(partition, worker);
         } else if (!partition.holders.contains(worker)) {
             boolean wasAvailable = partition.isAvailable();
             partition.stage.copies.holderCount += partition instanceof Piece ? 0 : 1;
@@ -187,6 +187,17 @@ public final class PartitionCatalog {
             }
             announceHolders(partition, !wasAvailable);
             storeCopier.offerFile(partition);
+        }
+    }
+
+    /**
+     * Keeps a copy for the return of {@code worker}, unless it is needed only while a task runs.
+     */
+    public void keepUnreachableCopy(Partition partition, WorkerState worker) {
+        if (partition instanceof Piece piece && !piece.isRun()) {
+            outbox.getMessage(worker).addDeletedPartitions(piece.createKey());
+        } else {
+            worker.unreachablePartitions.add(partition);
         }
     }
 
