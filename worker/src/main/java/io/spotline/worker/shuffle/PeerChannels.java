@@ -9,6 +9,9 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.AbstractEpollStreamChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SocketChannel;
 
 /**
  * Tunes both ends of a connection between workers, so that a request takes few packets. See
@@ -32,6 +35,9 @@ final class PeerChannels {
      */
     private static final int SOCKET_RECEIVE_BYTES = ResponseEncoder.MAX_PAYLOAD_BYTES;
 
+    /** A fixed buffer that net.core.rmem_max caps would be slower than autotuning on long links. */
+    private static final boolean IS_RECEIVE_BUFFER_ALLOWED = probeReceiveBuffer();
+
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_QUICKACK = 12;
 
@@ -41,9 +47,20 @@ final class PeerChannels {
 
     private PeerChannels() {}
 
+    private static boolean probeReceiveBuffer() {
+        try (SocketChannel socket = SocketChannel.open()) {
+            socket.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_RECEIVE_BYTES);
+            return socket.getOption(StandardSocketOptions.SO_RCVBUF) >= SOCKET_RECEIVE_BYTES;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     /** Sets the options that apply from the first packet on. Accepted sockets inherit them. */
     static void configureSocket(Channel channel) {
-        channel.config().setOption(ChannelOption.SO_RCVBUF, SOCKET_RECEIVE_BYTES);
+        if (IS_RECEIVE_BUFFER_ALLOWED) {
+            channel.config().setOption(ChannelOption.SO_RCVBUF, SOCKET_RECEIVE_BYTES);
+        }
         delayAcknowledgements(channel);
     }
 
