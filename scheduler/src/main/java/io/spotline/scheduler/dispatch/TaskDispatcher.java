@@ -354,17 +354,14 @@ public final class TaskDispatcher implements JobListener {
     }
 
     private @Nullable WorkerState chooseSourceWorker(StageRun stage, boolean isLastWave) {
-        return chooseWorker(
-                stage,
-                /* allowsQueueing= */ true,
-                worker ->
-                        worker.load < worker.slotCount
-                                || SourceQueueRule.acceptsQueuedTask(
-                                        worker,
-                                        stage,
-                                        fleet.getSlotCount(),
-                                        isLastWave,
-                                        outbox.getNowMicros()));
+        WorkerState idleWorker = chooseWorker(stage, /* allowsQueueing= */ false, _ -> true);
+        return idleWorker != null
+                ? idleWorker
+                : chooseWorker(
+                        stage,
+                        /* allowsQueueing= */ true,
+                        SourceQueueRule.createQueueFilter(
+                                stage, fleet, isLastWave, outbox.getNowMicros()));
     }
 
     /** With {@code allowsQueueing}, a worker gets tasks beyond its slots, to fetch ahead. */

@@ -3,6 +3,7 @@ package io.spotline.scheduler.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.InputKind;
+import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
 import java.util.List;
@@ -54,17 +55,37 @@ class SourceQueueTest {
         assertThat(cluster.leases).hasSize(2 * WORKER_COUNT);
     }
 
-    @Test
-    void queuesInTheLastWaveOnlyBehindAReadThatOutlastsATask() {
+    /** Leaves one task without a lease, and {@code readerCount} workers waiting for the store. */
+    private void startLastWave(int readerCount) {
         submitJob(WORKER_COUNT + 2);
         runFirstTask(1);
-        for (long workerId = 2; workerId <= WORKER_COUNT; workerId++) {
-            cluster.startTask(listLeases(workerId).getFirst());
+        for (long workerId = 1; workerId <= WORKER_COUNT; workerId++) {
+            Lease lease = listLeases(workerId).getFirst();
+            cluster.reportEvent(
+                    workerId,
+                    WorkerEvent.newBuilder()
+                            .setInputsFetchedAttemptId(lease.task().getAttemptId()));
+            if (workerId > readerCount) {
+                cluster.startTask(lease);
+            }
         }
+    }
+
+    @Test
+    void queuesInTheLastWaveOnceMostReadsOutlastATask() {
+        startLastWave(3);
         cluster.advanceTime(TASK_MICROS / 2);
         assertThat(cluster.leases).hasSize(WORKER_COUNT);
 
         cluster.advanceTime(TASK_MICROS);
         assertThat(listLeases(1)).hasSize(2);
+    }
+
+    @Test
+    void queuesNoLastTaskBehindASingleSlowRead() {
+        startLastWave(1);
+        cluster.advanceTime(2 * TASK_MICROS);
+
+        assertThat(cluster.leases).hasSize(WORKER_COUNT);
     }
 }

@@ -20,7 +20,7 @@ class SourceTailTest {
         cluster.setS3Source(4_000_000);
         LongStream.rangeClosed(1, 60).forEach(workerId -> cluster.addWorker(workerId, 1));
         cluster.advanceTime(30_000_000);
-        cluster.submitChain(2, 120, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        cluster.submitChain(2, 180, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
         cluster.advanceTime(10_000_000);
         while (cluster.leases.size() > 2) {
             cluster.finishTask(
