@@ -174,3 +174,18 @@ The transport's design depends on which of them dominates, and on whether socket
 
 They were developed in the simulator and in network namespaces, where a slow link costs no CPU time and no disk is throttled by its host. The targets name 200 workers, which read through stripes.
 So this repeats the degraded fleet and the split of release 0.5.0, early enough to change the design.
+
+Commit 92f4ca30, measured, one run each: 43 core-hours. The SQL job took 30.5 s, and 51.4 s with the split, with equal output. The weighted pipeline took 282.5 s on the degraded fleet, which has no healthy run beside it.
+Only the four slow links were quarantined, 20 to 44 s after their cap began.
+
+## 14. What do the changes to the transport, the protection and the job's ends give on 400 workers?
+
+Their gains are counted or simulated, and no local run has the tunnel's price for a packet. The target names 400 workers and an unused seed, and the bill needs this build's baseline.
+
+## 15. Is the bill of 48 × 8 under 0.32 on three nights?
+
+That shape shares a link among 8 slots and reads without stripes, so question 14 does not answer it. One machine has 32 cores. This needs a baseline, and three `crash` nights with unused seeds.
+
+## 16. What do the degraded fleet, the split and an unchanged night of samples take in the end?
+
+Question 13 had no healthy run, and the rules have changed since. An unchanged night's checks grew with the number of machines, whose variables differ. So all three repeat the runs of release 0.5.0 on 200 workers.
