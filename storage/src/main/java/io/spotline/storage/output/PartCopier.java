@@ -29,11 +29,19 @@ public final class PartCopier {
     /** A file up to this size is read and written, which takes two requests instead of four. */
     public static final int MAX_SMALL_FILE_BYTES = 256 << 10;
 
+    /** A copy with one request shows no progress, so it must end within the stall timeout. */
+    private static final int MAX_SINGLE_COPY_BYTES = 16 << 20;
+
     /** A larger file is copied as several ranges at a time, and counts as this large. */
     private static final int MAX_PERMIT_BYTES_PER_FILE = 64 << 20;
 
     /** More copies at a time would exceed their stall timeouts on a throttled store. */
     private final Semaphore bytePermits = new Semaphore(16 * MAX_PERMIT_BYTES_PER_FILE, true);
+
+    @FunctionalInterface
+    private interface Copy<T> {
+        T runCopy() throws IOException;
+    }
 
     /** {@code files} are relative to {@code sourceUri}, and are copied in their order. */
     private record FileGroup(String sourceUri, List<Entry> files) {}
@@ -122,25 +130,37 @@ public final class PartCopier {
                 .map(ValidatedUpload::version);
     }
 
-    /** Copies an object of {@code length} bytes whose readers verify it. Replaces no object. */
+    /**
+     * Copies an object of {@code length} bytes whose readers verify it, and whose name identifies
+     * its content.
+     */
     public void copyObject(String sourceUri, String uri, long length) throws IOException {
-        var _ =
-                length > MAX_SMALL_FILE_BYTES
-                        ? copyLargeObject(sourceUri, uri)
-                        : store.createObject(uri, store.readBytes(sourceUri, length));
+        if (length <= MAX_SINGLE_COPY_BYTES && store.copiesOnServer(sourceUri, uri)) {
+            if (!runWithPermits(length, () -> store.copyIfSourceExists(sourceUri, uri))) {
+                throw new ObjectNotFoundException(sourceUri, null);
+            }
+        } else if (length > MAX_SMALL_FILE_BYTES) {
+            var _ = copyLargeObject(sourceUri, uri);
+        } else {
+            var _ = store.createObject(uri, store.readBytes(sourceUri, length));
+        }
     }
 
     private CopyResult copyLargeObject(String sourceUri, String uri) throws IOException {
         ObjectInfo source = store.headObject(sourceUri);
-        int permitCount = (int) Math.min(source.length(), MAX_PERMIT_BYTES_PER_FILE);
+        return runWithPermits(source.length(), () -> transfers.copyObject(source, uri));
+    }
+
+    private <T> T runWithPermits(long length, Copy<T> copy) throws IOException {
+        int permitCount = (int) Math.min(length, MAX_PERMIT_BYTES_PER_FILE);
         try {
             bytePermits.acquire(permitCount);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted while copying " + sourceUri);
+            throw new InterruptedIOException("interrupted before a copy of length=" + length);
         }
         try {
-            return transfers.copyObject(source, uri);
+            return copy.runCopy();
         } finally {
             bytePermits.release(permitCount);
         }
