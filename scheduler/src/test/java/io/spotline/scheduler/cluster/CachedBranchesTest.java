@@ -383,6 +383,19 @@ class CachedBranchesTest {
                 .hasSize(difference.isEmpty() ? BRANCH_COUNT - 1 : 0);
     }
 
+    /** The hits could be neither confirmed nor spot-checked, so waiting would only delay this. */
+    @Test
+    void failsWithTheRemedyIfNoWorkerCouldRunACachedCommand() {
+        saveBranchesWithDependencies();
+        callCoreCount = 4;
+        submitJob();
+
+        IntStream.range(0, 100).forEach(_ -> runStep());
+
+        assertThat(cluster.findFailure().orElseThrow().getMessage()).contains("lower withCores");
+        assertThat(cluster.listDependencyChecks(1)).isEmpty();
+    }
+
     @Test
     void takesTheOnlyHitWithoutASpotCheck() {
         IntStream.range(1, BRANCH_COUNT)
