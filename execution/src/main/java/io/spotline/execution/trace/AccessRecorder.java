@@ -160,8 +160,8 @@ final class AccessRecorder {
     void recordStatus(int pid, Path path, boolean followsLink) throws IOException {
         Path file = recordLookup(pid, path, followsLink);
         if (file != null) {
-            timeUses.addExamination(pid, file);
             FileStatus status = readStatus(file);
+            timeUses.addExamination(pid, file, status.isDirectory() && !isWorkerDirectory(file));
             recordVersion(statusesByExaminedFile, file, status);
             if (status.isDirectory() || status.isSymbolicLink()) {
                 statusesByExaminedEntry.putIfAbsent(file, status);
@@ -566,8 +566,11 @@ final class AccessRecorder {
     }
 
     private boolean isOnlyPassed(Path directory) {
-        return recordedDirectories.contains(directory)
-                || scope.isWorkerSpecific(directory)
+        return recordedDirectories.contains(directory) || isWorkerDirectory(directory);
+    }
+
+    private boolean isWorkerDirectory(Path directory) {
+        return scope.isWorkerSpecific(directory)
                 || scope.isTemporaryDirectory(directory)
                 || DIRECTORY_VARIABLES.stream()
                         .map(digester.getVariables()::get)

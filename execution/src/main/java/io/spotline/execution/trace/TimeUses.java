@@ -12,15 +12,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
  * Finds the files whose modification time a command can have used: those whose status a program
- * gets by name. Installed software is excepted, because shells and interpreters examine all that
- * they load, and new workers install it at other times. The status of a descriptor is not observed,
- * because nearly every program gets it for each file that it opens.
+ * gets by name, and those that it reads, unless it is known to ignore the status of a descriptor.
+ * Installed software is excepted, because shells and interpreters examine all that they load, and
+ * new workers install it at other times.
  */
 final class TimeUses {
     private static final Pattern SOFTWARE_PATH =
@@ -41,6 +42,12 @@ final class TimeUses {
     /** It examines a path only to find whether that is a directory already. */
     private static final String MKDIR_PROGRAM_NAME = "mkdir";
 
+    /** No result of these depends on the time of a file that they only read. */
+    private static final Pattern CONTENT_READER_NAME =
+            Pattern.compile(
+                    "(ba|da)?sh|[gm]?awk|cat|tac|grep|sed|head|tail|wc|cut|tr|uniq|paste|join|comm|cmp"
+                            + "|xargs|tee|split|dd|od|base64|(md5|sha\\d+)sum|bgzip");
+
     /** These copy the time of an open file into their output, unless they decompress it. */
     private static final Set<String> COMPRESSOR_NAMES = Set.of("gzip", "pigz");
 
@@ -54,6 +61,7 @@ final class TimeUses {
         final String name;
         final Set<Path> examinedFiles = new HashSet<>();
         final Set<Path> loadedFiles = new HashSet<>();
+        final Map<Path, Set<Path>> examinedDirectoriesByParent = new HashMap<>();
 
         Program(String name) {
             this.name = name;
@@ -62,11 +70,19 @@ final class TimeUses {
         void addTimedFiles(Set<Path> files) {
             examinedFiles.stream().filter(file -> !loadedFiles.contains(file)).forEach(files::add);
         }
+
+        /** The resolution of a path examines no two directories of one parent. */
+        void addComparedDirectories(Set<Path> directories) {
+            examinedDirectoriesByParent.values().stream()
+                    .filter(siblings -> siblings.size() > 1)
+                    .forEach(directories::addAll);
+        }
     }
 
     private final Map<Integer, Program> programsByThreadId = new HashMap<>();
     private final Map<Integer, Program> programsByProcessId = new HashMap<>();
     private final Set<Path> timedFiles = new HashSet<>();
+    private final Set<Path> comparedDirectories = new HashSet<>();
     private final Set<Path> executedFiles = new HashSet<>();
     private final Set<Path> listedDirectories = new HashSet<>();
 
@@ -88,10 +104,20 @@ final class TimeUses {
         }
     }
 
-    void addExamination(int threadId, Path file) throws IOException {
+    /**
+     * @param isDataDirectory whether {@code file} is a directory that no worker has of its own
+     */
+    void addExamination(int threadId, Path file, boolean isDataDirectory) throws IOException {
         Program program = getProgram(threadId);
-        if (!program.name.equals(MKDIR_PROGRAM_NAME)) {
-            program.examinedFiles.add(file);
+        if (program.name.equals(MKDIR_PROGRAM_NAME)) {
+            return;
+        }
+        program.examinedFiles.add(file);
+        // Unrelated paths that a program resolves usually differ in their first name.
+        if (isDataDirectory && file.getNameCount() > 1) {
+            program.examinedDirectoriesByParent
+                    .computeIfAbsent(Objects.requireNonNull(file.getParent()), _ -> new HashSet<>())
+                    .add(file);
         }
     }
 
@@ -104,13 +130,19 @@ final class TimeUses {
         } else if (TIME_INDEPENDENT_NAMES.contains(program.name)) {
             program.loadedFiles.add(file);
         } else {
-            addCompressorInput(program, file);
+            addInput(program, file);
         }
     }
 
-    private static void addCompressorInput(Program program, Path file) {
-        if (COMPRESSOR_NAMES.contains(program.name)
-                && !COMPRESSED_PATH.matcher(file.toString()).matches()) {
+    /** Nearly every program gets the status of a descriptor, so that call shows no use of it. */
+    private static void addInput(Program program, Path file) {
+        boolean isDecompressed =
+                COMPRESSOR_NAMES.contains(program.name)
+                        && COMPRESSED_PATH.matcher(file.toString()).matches();
+        if (!isDecompressed
+                && !isSoftware(file)
+                && !CONTENT_READER_NAME.matcher(program.name).matches()
+                && Files.isRegularFile(file)) {
             program.examinedFiles.add(file);
         }
     }
@@ -137,6 +169,7 @@ final class TimeUses {
         Program program = programsByProcessId.remove(threadId);
         if (program != null) {
             program.addTimedFiles(timedFiles);
+            program.addComparedDirectories(comparedDirectories);
         }
     }
 
@@ -160,13 +193,19 @@ final class TimeUses {
         Set<Path> paths = new HashSet<>(timedFiles);
         programsByProcessId.values().forEach(program -> program.addTimedFiles(paths));
         paths.removeAll(executedFiles);
+        Set<Path> comparedPaths = new HashSet<>(comparedDirectories);
+        programsByProcessId
+                .values()
+                .forEach(program -> program.addComparedDirectories(comparedPaths));
         return paths.stream()
                 .filter(
                         path -> {
                             FileStatus status = statusesByPath.get(path);
                             return status != null
                                     && (status.isRegularFile() || !isSoftware(path))
-                                    && (!status.isDirectory() || isTimed(path, isOnlyPassed));
+                                    && (!status.isDirectory()
+                                            || comparedPaths.contains(path)
+                                            || isTimed(path, isOnlyPassed));
                         })
                 .toList();
     }
@@ -190,8 +229,8 @@ final class TimeUses {
             programsByThreadId.put(threadId, program);
             hasUsedClock |= program.name.equals(CLOCK_PROGRAM_NAME);
             Path input = directory.resolve("fd/0");
-            if (COMPRESSOR_NAMES.contains(program.name) && Files.isRegularFile(input)) {
-                addCompressorInput(program, Files.readSymbolicLink(input));
+            if (!TIME_INDEPENDENT_NAMES.contains(program.name) && Files.isRegularFile(input)) {
+                addInput(program, Files.readSymbolicLink(input));
             }
         }
         return program;

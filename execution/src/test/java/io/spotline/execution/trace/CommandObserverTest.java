@@ -100,6 +100,7 @@ class CommandObserverTest {
                 "tar -C ~/bin -c interpreter | md5sum -> touch -d yesterday bin/interpreter",
                 "tar -C ~/data -c panel_1.txt | md5sum -> touch -d yesterday data/current",
                 "cp -p ~/data/current copy; stat -c %Y copy -> touch -d yesterday data/current",
+                "python3 -c 'import os; print(os.fstat(os.open(os.environ[\"ROOT\"] + \"/data/current\", 0)).st_mtime)' -> touch -d yesterday data/current",
                 "gzip -c ~/data/current | md5sum -> touch -d yesterday data/current",
                 "gzip <~/data/current | md5sum -> touch -d yesterday data/current",
                 "find ~/data -type l -printf %T@ -> touch -hd yesterday data/current",
@@ -379,7 +380,6 @@ class CommandObserverTest {
     }
 
     @Test
-    @ExpectedToFail("Nearly every program gets the status of each file that it opens")
     void noticesTheTimeOfAnOpenFile() throws Exception {
         checkChangeIsNoticed(
                 "perl -e 'print((stat STDIN)[9])' <~/data/current",
@@ -387,12 +387,20 @@ class CommandObserverTest {
     }
 
     @Test
-    @ExpectedToFail("Nearly every program examines directories on the path to its files")
     void noticesTheTimeOfADirectoryThatItEnters() throws Exception {
         scripts.changeFiles("touch -d 2002-01-01 config; touch -d 2003-01-01 data");
 
         checkChangeIsNoticed(
                 "test ~/data -nt ~/config && cat ~/data/current", "touch -d 2001-01-01 data");
+    }
+
+    @Test
+    @ExpectedToFail("Nearly every program examines directories on the path to its files")
+    void noticesTheTimeOfTheOnlyDirectoryThatItExaminesAndEnters() throws Exception {
+        scripts.changeFiles("touch -d 2002-01-01 bin/tool; touch -d 2003-01-01 data");
+
+        checkChangeIsNoticed(
+                "test ~/data -nt ~/bin/tool && cat ~/data/current", "touch -d 2001-01-01 data");
     }
 
     @Test
