@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.protocol.message.BranchDigests;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -18,7 +19,11 @@ public final class BranchValues {
     private final ValueDigester libraryDigester;
 
     public BranchValues(Class<?> jobClass) {
-        classes = new JobClasses(jobClass);
+        this(new JobClasses(jobClass));
+    }
+
+    private BranchValues(JobClasses classes) {
+        this.classes = classes;
         shapes = new ValueShapes(classes, false);
         digester = new ValueDigester(shapes);
         libraryDigester = new ValueDigester(new ValueShapes(classes, true));
@@ -33,6 +38,21 @@ public final class BranchValues {
                         shapes.hasOmittedFields()
                                 ? digestFunctions(libraryDigester, operators)
                                 : valueDigest);
+    }
+
+    /**
+     * Returns an instance in which the objects that {@code operators} capture keep their present
+     * digests, or nothing if those differ from {@code expected}. It finds later branches equal to
+     * their submission although tasks have filled a memo that they share.
+     */
+    public Optional<BranchValues> pinValues(
+            List<OperatorFunctions> operators, BranchDigests expected) {
+        BranchValues pinned = new BranchValues(classes);
+        List<ValueDigester> digesters = List.of(pinned.digester, pinned.libraryDigester);
+        digesters.forEach(other -> other.setPinning(true));
+        BranchDigests digests = pinned.digestValues(operators).build();
+        digesters.forEach(other -> other.setPinning(false));
+        return Optional.of(pinned).filter(_ -> haveEqualValues(digests, expected));
     }
 
     /** Digests the present state of {@code value}, or returns nothing if that cannot be read. */

@@ -8,6 +8,7 @@ import io.spotline.execution.capture.ValueShapes.Shape;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -41,6 +42,9 @@ final class ValueDigester {
     // A smaller subgraph is digested again at each reference, so that a table's rows take no
     // memory.
     private static final int MIN_MEMOIZED_WEIGHT = 64;
+    // Per depth, so that the rows of a table leave room for the values beside it.
+    private static final int MAX_PINNED_COUNT_PER_DEPTH = 1000;
+    private static final int MAX_PINNED_DEPTH = 8;
     // Each round extends by one reference what an object's digest covers of its cycle's structure.
     private static final int REFINEMENT_ROUND_COUNT = 4;
 
@@ -101,8 +105,24 @@ final class ValueDigester {
     private long visitCount;
     private long openEdgeCount;
 
+    /** How many more small objects are memoized at each depth. */
+    private final int[] pinnableCountsByDepth = new int[MAX_PINNED_DEPTH];
+
     ValueDigester(ShapeReader shapes) {
         this.shapes = shapes;
+    }
+
+    /** While this is set, small objects keep their present digests too, even if they change. */
+    void setPinning(boolean isPinning) {
+        Arrays.fill(pinnableCountsByDepth, isPinning ? MAX_PINNED_COUNT_PER_DEPTH : 0);
+    }
+
+    private boolean tryPin(int depth) {
+        if (depth >= MAX_PINNED_DEPTH || pinnableCountsByDepth[depth] == 0) {
+            return false;
+        }
+        pinnableCountsByDepth[depth]--;
+        return true;
     }
 
     Digest digestValue(@Nullable Object value) {
@@ -164,7 +184,7 @@ final class ValueDigester {
                 path.pop();
                 vertex.children = Collections.emptyIterator();
                 if (vertex.lowLink == vertex.visitIndex) {
-                    completeComponent(vertex);
+                    completeComponent(vertex, path.size());
                 }
                 if (!path.isEmpty()) {
                     addEdge(path.getFirst(), vertex);
@@ -206,12 +226,12 @@ final class ValueDigester {
         return vertex;
     }
 
-    private void completeComponent(Vertex root) {
+    private void completeComponent(Vertex root, int depth) {
         if (root.cyclicEdges.isEmpty()) {
             incompleteVertices.pop();
             root.digest = HASHER.hashLongLongToLong(root.childSum, 0);
             root.isComplete = true;
-            if (root.weight < MIN_MEMOIZED_WEIGHT || isMemoFull()) {
+            if ((root.weight < MIN_MEMOIZED_WEIGHT && !tryPin(depth)) || isMemoFull()) {
                 verticesByObject.remove(root.object);
             }
             return;

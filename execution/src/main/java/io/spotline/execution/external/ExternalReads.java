@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,9 @@ public final class ExternalReads {
     private final Predicate<String> isOwnClass;
     private final String resourceUrlPrefix;
     private volatile boolean hasStartedTask;
+    private volatile boolean hasUnobservedClass;
+    private volatile @Nullable Thread definingThread;
+    private volatile boolean hasBranchRead;
 
     public ExternalReads(URL jarUrl, String jarSha256, Predicate<String> isOwnClass) {
         digester = new DependencyDigester(jarSha256);
@@ -84,7 +88,29 @@ public final class ExternalReads {
 
     public void recordUnobservedClass(String className) {
         if (!LOGGING_PACKAGE.matcher(className).lookingAt()) {
+            hasUnobservedClass = true;
             recordUnprovenRead(ANY_READER);
+        }
+    }
+
+    /** Returns the result of {@code defineBranch}. Calls must not overlap. */
+    public <T> T observeBranchDefinition(Supplier<T> defineBranch) {
+        definingThread = Thread.currentThread();
+        try {
+            return defineBranch.get();
+        } finally {
+            definingThread = null;
+        }
+    }
+
+    /** Returns whether the definition of a branch can have read a file, a variable or the like. */
+    public boolean mayBranchesHaveRead() {
+        return hasBranchRead || hasUnobservedClass;
+    }
+
+    private void markBranchRead() {
+        if (Thread.currentThread().equals(definingThread)) {
+            hasBranchRead = true;
         }
     }
 
@@ -175,10 +201,12 @@ public final class ExternalReads {
     }
 
     private void recordUnprovenRead(String readerName) {
+        markBranchRead();
         reads.add(new Read(readerName, null, hasStartedTask));
     }
 
     private void recordRead(String readerName, DependencyKey key) {
+        markBranchRead();
         Read read = new Read(readerName, key, hasStartedTask);
         if (reads.contains(read)) {
             return;

@@ -1,6 +1,7 @@
 package io.spotline.execution.plan;
 
 import io.spotline.execution.capture.BranchValues;
+import io.spotline.execution.external.ExternalReads;
 import io.spotline.protocol.message.BranchDigests;
 import io.spotline.protocol.message.BranchTask;
 import io.spotline.protocol.message.Scatter;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
@@ -41,6 +43,12 @@ final class JobScatters {
 
     private BooleanSupplier hasSubmittedState = () -> false;
     private boolean hasChangedSharedState;
+
+    /** Null unless the reads of the job's classes are observed. */
+    private @Nullable ExternalReads reads;
+
+    /** Has the shared objects as they were in the first verified branch. */
+    private Optional<BranchValues> pinnedValues = Optional.empty();
 
     /** {@code values} is null for a job that runs only in this process. */
     JobScatters(
@@ -131,7 +139,8 @@ final class JobScatters {
      *
      * @param hasSubmittedState whether the values outside branches are known to be as submitted
      */
-    void observeSharedState(BooleanSupplier hasSubmittedState) {
+    void observeSharedState(BooleanSupplier hasSubmittedState, @Nullable ExternalReads reads) {
+        this.reads = reads;
         this.hasSubmittedState = hasSubmittedState;
         initialItemsDigest = digestItems();
     }
@@ -162,7 +171,7 @@ final class JobScatters {
      * salt. A change of a shared object in between would show in the repeated digests.
      */
     private boolean differsInEachDefinition(int branchIndex, BranchPlan plan) {
-        BranchPlan secondPlan = planBranch(branchIndex);
+        BranchPlan secondPlan = planObservedBranch(branchIndex);
         BranchDigests digests = digestBranch(plan);
         BranchDigests secondDigests = digestBranch(secondPlan);
         return BranchValues.differInValues(digests, secondDigests)
@@ -188,7 +197,7 @@ final class JobScatters {
         if (branch != null) {
             return branch;
         }
-        BranchPlan plan = planBranch(task.getBranchIndex());
+        BranchPlan plan = planObservedBranch(task.getBranchIndex());
         BranchDigests digests = digestBranch(plan);
         if (digests.getPlanDigest() != task.getDigests().getPlanDigest()
                 || (BranchValues.differInValues(digests, task.getDigests())
@@ -200,7 +209,7 @@ final class JobScatters {
                                     + " defineBranch must depend only on its item and on what Job.define has computed, and must have no side effect")
                             .formatted(task.getName()));
         }
-        branch = new DefinedBranch(plan, BranchValues.haveEqualValues(digests, task.getDigests()));
+        branch = new DefinedBranch(plan, verifyValues(plan, digests, task.getDigests()));
         branchesByIndex.put(task.getBranchIndex(), branch);
         if (branchesByIndex.size() > MAX_CACHED_BRANCH_COUNT) {
             branchesByIndex.pollFirstEntry().getValue().plan().keys().stream()
@@ -211,6 +220,33 @@ final class JobScatters {
                     .forEach(releaseTables);
         }
         return branch;
+    }
+
+    /**
+     * A change of a shared object does not count if only tasks can have made it: a definition that
+     * reads nothing external does on a worker what it did at the submission.
+     */
+    private boolean verifyValues(BranchPlan plan, BranchDigests digests, BranchDigests expected) {
+        boolean isEqual = BranchValues.haveEqualValues(digests, expected);
+        if (values == null || reads == null || reads.mayBranchesHaveRead()) {
+            return isEqual;
+        }
+        if (isEqual && pinnedValues.isEmpty()) {
+            pinnedValues = values.pinValues(plan.operators(), expected);
+        }
+        return isEqual
+                || pinnedValues
+                        .map(pinned -> pinned.digestValues(plan.operators()).build())
+                        .filter(
+                                pinnedDigests ->
+                                        BranchValues.haveEqualValues(pinnedDigests, expected))
+                        .isPresent();
+    }
+
+    private BranchPlan planObservedBranch(int branchIndex) {
+        return reads == null
+                ? planBranch(branchIndex)
+                : reads.observeBranchDefinition(() -> planBranch(branchIndex));
     }
 
     BranchPlan planBranch(int branchIndex) {

@@ -161,7 +161,12 @@ public final class PlannedJob implements LoadedJob {
                     } catch (IllegalArgumentException difference) {
                         throw new DefinitionMismatchException(difference);
                     }
-                    scatters.observeSharedState(() -> hasSubmittedState(job, graph, start));
+                    scatters.observeSharedState(
+                            () -> hasSubmittedState(job, graph, start),
+                            start.getGraph().getHasCommands()
+                                            && classLoader instanceof ReadProbes.Loader loader
+                                    ? loader.getExternalReads()
+                                    : null);
 
                     // The tasks report the side outputs that the leader expects.
                     stageGraph

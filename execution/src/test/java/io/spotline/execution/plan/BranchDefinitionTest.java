@@ -30,7 +30,18 @@ class BranchDefinitionTest {
             }).writeText("out", line -> line);
             """;
 
+    /** The branches' tasks fill the memo, and {@code SHARED} runs in each definition. */
+    private static final String MEMO_DEFINITION =
+            """
+            Map<Long, String> memo = new ConcurrentHashMap<>();
+            pipeline.scatter(List.of("a", "b", "c"), name -> name, String.class, name -> {
+                SHARED;
+                return pipeline.range(3).map(String.class, row -> name + memo.computeIfAbsent(row, key -> "" + key));
+            }).writeText("out", line -> line);
+            """;
+
     @TempDir Path directory;
+    private String definition = DEFINITION;
     private String thresholdExpression = "callUnchecked(() -> Files.readString(Path.of(\"EDIT\")))";
 
     /** Returns the reasons for which results must not be saved. */
@@ -40,7 +51,7 @@ class BranchDefinitionTest {
                 EditedJobs.buildJar(
                         directory,
                         "",
-                        DEFINITION
+                        definition
                                 .replace("SHARED", sharedExpression)
                                 .replace("THRESHOLD", thresholdExpression),
                         file.toString());
@@ -75,6 +86,25 @@ class BranchDefinitionTest {
     @Test
     void unchangedBranchCanBeSaved() throws Exception {
         assertThat(runJob("row", "10")).isEmpty();
+    }
+
+    @Test
+    void branchesThatShareAMemoCanBeSaved() throws Exception {
+        definition = MEMO_DEFINITION;
+
+        assertThat(runJob("String path = \"EDIT\"", "10")).isEmpty();
+    }
+
+    @Test
+    void editedFileThatADefinitionPutsIntoAMemoPreventsTheSave() throws Exception {
+        definition = MEMO_DEFINITION;
+
+        assertThat(
+                        runJob(
+                                "if (name.equals(\"c\") && !THRESHOLD.equals(\"10\")) memo.put(0L, \"edited\")",
+                                "30"))
+                .isNotEmpty()
+                .allMatch(reason -> reason.contains("other values"));
     }
 
     @Test
