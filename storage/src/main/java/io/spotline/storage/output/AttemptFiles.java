@@ -9,14 +9,18 @@ import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
+import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one leader knows about the files among one job's attempts, so that it reads no list twice,
@@ -24,18 +28,27 @@ import java.util.function.BooleanSupplier;
  */
 public final class AttemptFiles {
     private static final int LISTING_PAGE_SIZE = 1000;
+    private static final Duration DEFAULT_REFUSAL_TIMEOUT = Duration.ofSeconds(30);
 
     final ObjectStore store;
     final FileListReader lists;
     private final FileTransfers transfers;
     private final PartCopier copier;
     private final Set<ObjectInfo> verifiedObjects = ConcurrentHashMap.newKeySet();
+    private final Map<String, Long> firstRefusalNanosByUri = new ConcurrentHashMap<>();
+    private final Duration refusalTimeout;
 
     public AttemptFiles(ObjectStore store) {
         this(store, new FileTransfers.Local(store));
     }
 
     public AttemptFiles(ObjectStore store, FileTransfers transfers) {
+        this(store, transfers, DEFAULT_REFUSAL_TIMEOUT);
+    }
+
+    /** A reused file counts as lost once the store has refused it for {@code refusalTimeout}. */
+    public AttemptFiles(ObjectStore store, FileTransfers transfers, Duration refusalTimeout) {
+        this.refusalTimeout = refusalTimeout;
         this.store = store;
         this.transfers = transfers;
         lists = new FileListReader(store);
@@ -94,7 +107,12 @@ public final class AttemptFiles {
             Map<Entry, String> sourceUrisByPart, String attemptsUri, BooleanSupplier isStopped)
             throws IOException {
         Map<String, ObjectInfo> objectsByUri = listObjects(attemptsUri, sourceUrisByPart.keySet());
-        copyParts(sourceUrisByPart, attemptsUri, objectsByUri, isStopped);
+        try {
+            copyParts(sourceUrisByPart, attemptsUri, objectsByUri, isStopped);
+        } finally {
+            // Nothing retries before the commit, so the timeout counts from there.
+            firstRefusalNanosByUri.clear();
+        }
         if (StorageUris.isS3Uri(attemptsUri)) {
             ParallelTransfers.requestAll(
                     sourceUrisByPart.keySet().stream()
@@ -115,6 +133,7 @@ public final class AttemptFiles {
             Map<String, ObjectInfo> objectsByUri,
             BooleanSupplier isStopped)
             throws IOException {
+        AtomicReference<@Nullable StorageException> recentRefusal = new AtomicReference<>();
         copier.copyParts(
                 sourceUrisByPart,
                 attemptsUri,
@@ -125,7 +144,22 @@ public final class AttemptFiles {
                         markVerified(version);
                         objectsByUri.put(version.uri(), version);
                     }
+
+                    @Override
+                    public void acceptRefusal(StorageException cause) {
+                        long nowNanos = System.nanoTime();
+                        long firstNanos =
+                                firstRefusalNanosByUri.computeIfAbsent(
+                                        cause.getUri(), _ -> nowNanos);
+                        if (nowNanos - firstNanos < refusalTimeout.toNanos()) {
+                            recentRefusal.set(cause);
+                        }
+                    }
                 });
+        StorageException refusal = recentRefusal.get();
+        if (refusal != null) {
+            throw refusal;
+        }
     }
 
     /** Checks the version in {@code objectsByUri}, to which it adds a file that is not listed. */

@@ -11,10 +11,13 @@ import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
+import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.StoreUnavailableException;
 import io.spotline.storage.object.ValidatedUpload;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +56,11 @@ public final class PartCopier {
 
         /** Is called if a source is absent or was found damaged. Returns to continue. */
         default void acceptDamage(IOException cause) throws IOException {}
+
+        /** Is called if the store refuses to read a source. Returns to continue. */
+        default void acceptRefusal(StorageException cause) throws IOException {
+            throw cause;
+        }
     }
 
     private final ObjectStore store;
@@ -90,23 +98,53 @@ public final class PartCopier {
                                                         new FileGroup(source.getValue(), files)));
                     } catch (ObjectNotFoundException | ObjectChangedException e) {
                         listener.acceptDamage(e);
+                    } catch (StorageException e) {
+                        handleFailure(
+                                StorageUris.joinUri(source.getValue(), source.getKey().object()),
+                                e,
+                                listener);
                     }
                 });
         ParallelTransfers.requestAll(
                 List.copyOf(groups),
                 group -> {
-                    try {
-                        for (Entry file : group.files) {
-                            String uri = StorageUris.joinUri(destinationUri, file.object());
+                    for (Entry file : group.files) {
+                        String uri = StorageUris.joinUri(destinationUri, file.object());
+                        try {
                             if (!isSkipped.test(uri)) {
                                 copyFile(file, group.sourceUri, uri)
                                         .ifPresent(listener::acceptVerifiedCopy);
                             }
+                        } catch (ObjectNotFoundException | ObjectChangedException e) {
+                            listener.acceptDamage(e);
+                        } catch (StorageException e) {
+                            handleFailure(
+                                    StorageUris.joinUri(group.sourceUri, file.object()),
+                                    e,
+                                    listener);
                         }
-                    } catch (ObjectNotFoundException | ObjectChangedException e) {
-                        listener.acceptDamage(e);
                     }
                 });
+    }
+
+    /** The failure of a copy does not tell whether its source or its destination is at fault. */
+    private void handleFailure(String sourceUri, StorageException failure, Listener listener)
+            throws IOException {
+        if (failure instanceof StoreUnavailableException) {
+            throw failure;
+        }
+        try {
+            ObjectInfo source = store.headObject(sourceUri);
+            try (InputStream input = store.openRange(source, 0, Math.min(1, source.length()))) {
+                var _ = input.read();
+            }
+        } catch (StoreUnavailableException e) {
+            throw e;
+        } catch (StorageException e) {
+            listener.acceptRefusal(e);
+            return;
+        }
+        throw failure;
     }
 
     /** Returns the new version, if it is verified. */

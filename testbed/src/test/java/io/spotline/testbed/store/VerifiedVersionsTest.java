@@ -13,10 +13,12 @@ import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
 import io.spotline.storage.object.Crc32c;
+import io.spotline.storage.object.FileTransfers;
 import io.spotline.storage.object.ObjectChangedException;
 import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectWriter;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.StoreAccessDeniedException;
 import io.spotline.storage.object.VersionDigests;
 import io.spotline.storage.output.AttemptFiles;
 import io.spotline.storage.output.OutputExporter;
@@ -29,6 +31,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +39,8 @@ import java.util.TreeMap;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file is read unless the store has confirmed its checksum at the job's own upload or copy. */
 class VerifiedVersionsTest extends StoreServerFixture {
@@ -227,6 +232,39 @@ class VerifiedVersionsTest extends StoreServerFixture {
         Files.setLastModifiedTime(Files.write(index, new byte[TRAILER.length]), time);
 
         assertThat(createReuseVerifier(outputs).findDamagedParts()).containsExactly(PART);
+    }
+
+    private PartVerifier createVerifierWithRefusalTimeout(OutputCommit commit, Duration timeout) {
+        return new PartVerifier(
+                new AttemptFiles(store, new FileTransfers.Local(store), timeout),
+                commit,
+                Map.of(PART, ATTEMPTS_URI));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a\\.bin$", "idx$", "list$"})
+    void findsAReusedFileLostOnlyAfterItsRefusalTimeout(String suffixPattern) throws Exception {
+        var commit = new OutputCommit("s3://data/second", 2, writeIndexedFile(OUTPUT_URI));
+        faults.addRule(
+                createRule("*", "out/.*" + suffixPattern, Action.DENY)
+                        .withCount(Integer.MAX_VALUE));
+
+        assertThatThrownBy(
+                        createVerifierWithRefusalTimeout(commit, Duration.ofHours(1))
+                                ::findDamagedParts)
+                .isInstanceOf(StoreAccessDeniedException.class);
+        assertThat(createVerifierWithRefusalTimeout(commit, Duration.ZERO).findDamagedParts())
+                .containsExactly(PART);
+    }
+
+    @Test
+    void findsNoReusedFileLostIfItsDestinationIsRefused() throws Exception {
+        var commit = new OutputCommit("s3://data/second", 2, writeIndexedFile(OUTPUT_URI));
+        faults.addRule(createRule("PUT", "second/", Action.DENY).withCount(Integer.MAX_VALUE));
+
+        assertThatThrownBy(
+                        createVerifierWithRefusalTimeout(commit, Duration.ZERO)::findDamagedParts)
+                .isInstanceOf(StoreAccessDeniedException.class);
     }
 
     @Test
