@@ -17,9 +17,11 @@ import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest.Entry;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
+import io.spotline.storage.object.StoreUnavailableException;
 import io.spotline.storage.output.AttemptFiles;
 import io.spotline.storage.output.PartCopier;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CacheWriter {
     private static final int THREAD_COUNT = 32;
+    private static final int MAX_FAILURE_COUNT = 3;
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
     private record Copy(String sourceUri, String uri, long length) {}
 
@@ -80,7 +85,12 @@ public final class CacheWriter {
         addTask(
                 () -> {
                     try {
-                        saveEntry(command);
+                        repeatDuringOutage(
+                                () -> saveEntry(command),
+                                () ->
+                                        !leader.isStoreReachable()
+                                                && leader.getState().isJobUnfinished(jobId),
+                                RETRY_DELAY);
                     } catch (IOException e) {
                         leader.getAppender()
                                 .proposeLogMessage(
@@ -95,6 +105,22 @@ public final class CacheWriter {
                     }
                     leader.postEvent(new SchedulerEvent.SaveFinished(jobId, command.branchIndex()));
                 });
+    }
+
+    /** The job waits for its saves, so one object that stays unavailable must end its save. */
+    static void repeatDuringOutage(Tenure.Task save, BooleanSupplier isOutage, Duration delay)
+            throws IOException, InterruptedException {
+        for (int failureCount = 0; ; ) {
+            try {
+                save.runTask();
+                return;
+            } catch (StoreUnavailableException e) {
+                if (!isOutage.getAsBoolean() && ++failureCount == MAX_FAILURE_COUNT) {
+                    throw e;
+                }
+            }
+            Thread.sleep(delay);
+        }
     }
 
     public void startDiscard(DiscardEntry command) {

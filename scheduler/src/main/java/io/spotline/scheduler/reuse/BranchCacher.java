@@ -36,10 +36,18 @@ public final class BranchCacher implements JobListener {
     /** Bounds the time of a scheduling pass. */
     private static final int MAX_UPLOADING_BRANCH_COUNT = 64;
 
-    /** A failing job rebuilds no lost partition, so it awaits uploads only for this long. */
+    /**
+     * A failing job rebuilds no lost partition, so it awaits its next upload only for this long.
+     */
     private static final long FAILURE_TIMEOUT_MICROS = 30_000_000;
 
-    private final Map<JobRun, Long> uploadDeadlineMicrosByJob = new HashMap<>();
+    /** The same while an upload is running. */
+    private static final long RUNNING_UPLOAD_TIMEOUT_MICROS = 600_000_000;
+
+    /** When an ending job was first seen with {@code uploadedBytes}. */
+    private record UploadProgress(double uploadedBytes, long timeMicros) {}
+
+    private final Map<JobRun, UploadProgress> uploadProgressByJob = new HashMap<>();
     private final StageReuser reuser;
     private final Lineage lineage;
     private final Attempts attempts;
@@ -148,13 +156,15 @@ public final class BranchCacher implements JobListener {
      */
     public void saveBranches(JobRun job) {
         if (!job.isEnding) {
-            uploadDeadlineMicrosByJob.remove(job);
+            uploadProgressByJob.remove(job);
             List<Integer> hitIndexes = job.cache.takeConfirmedIndexes();
             if (!hitIndexes.isEmpty()) {
                 outbox.addCommand(new SchedulerCommand.CopyHits(job.submission, hitIndexes));
             }
         }
-        for (BranchRun branch : job.cache.listUploadingBranches(MAX_UPLOADING_BRANCH_COUNT)) {
+        List<BranchRun> branches = job.cache.listUploadingBranches(MAX_UPLOADING_BRANCH_COUNT);
+        boolean hasTimedOut = job.isEnding && !branches.isEmpty() && hasTimedOut(job, branches);
+        for (BranchRun branch : branches) {
             List<StageRun> unsavedStages =
                     branch.getStages().stream()
                             .filter(stage -> stage.isGathered() && !hasAllObjects(stage))
@@ -178,11 +188,11 @@ public final class BranchCacher implements JobListener {
                 }
                 job.cache.finishSave(branch);
             } else if (job.isCommitDecided
-                    || isPastDeadline(job)
                     || !unsavedStages.stream().allMatch(BranchCacher::canBeUploaded)) {
                 job.cache.finishSave(branch);
             } else if (unsavedStages.isEmpty()
-                    && branch.scatter.sharedStages.stream().allMatch(StageRun::isCompleted)) {
+                    && job.branches.plans.listSharedStageIndexes(branch.index).stream()
+                            .allMatch(index -> job.stages.get(index).isCompleted())) {
                 job.cache.finishUpload(branch);
                 outbox.addCommand(
                         new SchedulerCommand.SaveEntry(
@@ -192,6 +202,12 @@ public final class BranchCacher implements JobListener {
                                 branch.getStages().stream().map(stage -> stage.plan).toList(),
                                 describeEntry(job, branch, dependencies),
                                 dependencies.getRecordIdsList()));
+            } else if (hasTimedOut) {
+                outbox.logMessage(
+                        job.id,
+                        "the branch %s is not saved in the cache: the job has failed, and its results have not reached the store"
+                                .formatted(branch.name));
+                job.cache.finishSave(branch);
             } else {
                 unsavedStages.stream()
                         .filter(stage -> stage.checkpoint.state == CheckpointState.NONE)
@@ -213,12 +229,22 @@ public final class BranchCacher implements JobListener {
         };
     }
 
-    private boolean isPastDeadline(JobRun job) {
-        long nowMicros = outbox.getNowMicros();
-        return job.isEnding
-                && nowMicros
-                        > uploadDeadlineMicrosByJob.computeIfAbsent(
-                                job, _ -> nowMicros + FAILURE_TIMEOUT_MICROS);
+    private boolean hasTimedOut(JobRun job, List<BranchRun> branches) {
+        UploadProgress current =
+                new UploadProgress(job.counters.getUploadedBytes(), outbox.getNowMicros());
+        UploadProgress last =
+                uploadProgressByJob.merge(
+                        job,
+                        current,
+                        (earlier, _) ->
+                                earlier.uploadedBytes == current.uploadedBytes ? earlier : current);
+        long idleMicros = current.timeMicros - last.timeMicros;
+        return idleMicros > RUNNING_UPLOAD_TIMEOUT_MICROS
+                || (idleMicros > FAILURE_TIMEOUT_MICROS
+                        && branches.stream()
+                                .flatMap(branch -> branch.getStages().stream())
+                                .flatMap(stage -> stage.getLoadedPartitions().stream())
+                                .noneMatch(partition -> partition.isUploading));
     }
 
     private static CacheEntry describeEntry(
@@ -282,7 +308,7 @@ public final class BranchCacher implements JobListener {
      */
     @Override
     public void removeJob(JobRun job) {
-        uploadDeadlineMicrosByJob.remove(job);
+        uploadProgressByJob.remove(job);
         job.cache
                 .streamDiscardedIndexes()
                 .forEach(

@@ -37,6 +37,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -64,6 +65,7 @@ class CachedBranchesTest {
     private IntPredicate isDamaged = _ -> false;
     private long branchDigest = 1;
     private int callCoreCount = 1;
+    private boolean readsSharedStage = true;
     private int cohortTaskCount;
 
     @BeforeEach
@@ -99,6 +101,9 @@ class CachedBranchesTest {
                             .getStagesBuilder(CALL_INDEX)
                             .getCommandResourcesBuilder()
                             .setCoreCount(callCoreCount);
+                    if (!readsSharedStage) {
+                        graph.getBranchShapesBuilder(0).getStagesBuilder(1).removeInputs(1);
+                    }
                     graph.getStagesBuilder(COHORT_INDEX).setFixedTaskCount(cohortTaskCount);
                 };
         cluster.submitChain(1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
@@ -394,6 +399,49 @@ class CachedBranchesTest {
 
         assertThat(cluster.findFailure().orElseThrow().getMessage()).contains("lower withCores");
         assertThat(cluster.listDependencyChecks(1)).isEmpty();
+    }
+
+    @Test
+    void savesABranchBeforeASharedStageThatItDoesNotRead() {
+        lookup.getBranchesBuilderList().forEach(branch -> branch.setMissReason("changed"));
+        readsSharedStage = false;
+        submitJob();
+        assertThat(cluster.leases.removeIf(lease -> lease.getStageIndex() == 0)).isTrue();
+
+        for (int step = 0; step < 200; step++) {
+            cluster.leases.removeIf(lease -> lease.getStageIndex() == 0);
+            runStep();
+        }
+
+        assertThat(cluster.createReport().getStages(0).getFinishedTaskCount()).isZero();
+        assertThat(listSaves()).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void failingJobAwaitsSlowUploadsButNotEndlessOnes(boolean doUploadsEnd) {
+        lookup.getBranchesBuilderList().forEach(branch -> branch.setMissReason("changed"));
+        submitJob();
+        while (cluster.createReport().getBranchCounts().getCompletedCount() < 4) {
+            finishTask(cluster.leases.element());
+        }
+        int completedCount = cluster.createReport().getBranchCounts().getCompletedCount();
+        cluster.failTask(
+                cluster.leases.element(),
+                TaskFailed.newBuilder()
+                        .setKind(FailureKind.FAILURE_KIND_FATAL)
+                        .setFailure(Failure.newBuilder().setMessage("fatal")));
+
+        for (int step = 0; step < 20 && cluster.findFailure().isEmpty(); step++) {
+            cluster.advanceTime(45_000_000);
+            List<Transfer> transfers = Objects.requireNonNull(cluster.transfersByWorkerId.get(1L));
+            if (doUploadsEnd && !transfers.isEmpty()) {
+                finishTransfer(1, transfers.removeFirst());
+            }
+        }
+
+        assertThat(cluster.findFailure()).isPresent();
+        assertThat(listSaves()).hasSize(doUploadsEnd ? completedCount : 0);
     }
 
     @Test
