@@ -5,6 +5,7 @@ import static io.spotline.coordinator.ScriptedWorker.createRegistration;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.message.SubmitRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
@@ -60,6 +61,25 @@ class StandbyTest {
                 returned.completeTasks(2);
                 assertThat(group.waitForJobEnd(jobId).getRevocationCount()).isEqualTo(1);
             }
+        }
+    }
+
+    @Test
+    void invitesWithTheStagesThatHaveCompletedUnderTheSameLeader() throws Exception {
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            SubmitRequest.Builder request = group.createRequest("output");
+            request.getGraphBuilder()
+                    .addStages(request.getGraph().getStages(0).toBuilder().setOutputName("other"));
+            group.submitJob(request);
+            worker.completeTasks(3);
+
+            waitUntil(
+                    "an invitation lists one of the two stages",
+                    () -> {
+                        try (StandbyWorker other = new StandbyWorker(group, 2, group.addresses)) {
+                            return !other.completedStageIndexes.isEmpty();
+                        }
+                    });
         }
     }
 }

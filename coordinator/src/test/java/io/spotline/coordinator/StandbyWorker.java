@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class StandbyWorker implements ControlListener<LeaderMessage, WorkerMessage>, AutoCloseable {
     final Set<ControlConnection<WorkerMessage>> connections = ConcurrentHashMap.newKeySet();
     final Set<Long> invitationEpochs = ConcurrentHashMap.newKeySet();
+    final Set<Integer> completedStageIndexes = ConcurrentHashMap.newKeySet();
     private final Transport transport;
 
     StandbyWorker(TestGroup group, long workerId, List<CoordinatorAddress> addresses)
@@ -41,6 +42,8 @@ final class StandbyWorker implements ControlListener<LeaderMessage, WorkerMessag
     @Override
     public void onMessage(ControlConnection<WorkerMessage> connection, LeaderMessage message) {
         invitationEpochs.add(message.getInvitationEpoch());
+        message.getCompletedStagesList()
+                .forEach(job -> completedStageIndexes.addAll(job.getStageIndexesList()));
         connections.add(connection);
     }
 

@@ -20,8 +20,8 @@ import io.spotline.protocol.message.StatePosition;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.message.StoreIdentity;
 import io.spotline.protocol.message.WorkerReport;
+import io.spotline.protocol.transport.CompletedStageIndexes;
 import io.spotline.protocol.transport.ControlConnection;
-import io.spotline.protocol.transport.Inventories;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.SchedulerConfig;
@@ -61,7 +61,7 @@ final class SchedulerLoop {
     private final OutputFinder outputFinder;
     private final CacheWriter cacheWriter;
     private final RecordFeed feed;
-    private final LeaderMessage invitation;
+    private final CompletedStageIndexes completedStages = new CompletedStageIndexes();
 
     private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
     private final Map<Long, ControlConnection<LeaderMessage>> connectionsByWorkerId =
@@ -106,20 +106,18 @@ final class SchedulerLoop {
                                         new SchedulerEvent.RecordCommitted(
                                                 relocator.relocateRecord(record)));
                             }
+                            completedStages.addRecord(record);
                         });
         // runLoop delivers at least these records before the first registration.
-        List<MetadataRecord> records =
-                state.getRecordsAfter(0).stream().map(StateRecord::getRecord).toList();
-        invitation =
-                LeaderMessage.newBuilder()
-                        .setInvitationEpoch(config.leaderEpoch())
-                        .setRelease(Releases.CURRENT)
-                        .addAllCompletedStages(Inventories.listCompletedStages(records))
-                        .build();
+        state.getRecordsAfter(0).forEach(record -> completedStages.addRecord(record.getRecord()));
     }
 
     LeaderMessage getInvitation() {
-        return invitation;
+        return LeaderMessage.newBuilder()
+                .setInvitationEpoch(config.leaderEpoch())
+                .setRelease(Releases.CURRENT)
+                .addAllCompletedStages(completedStages.listStages())
+                .build();
     }
 
     boolean isStopped() {
