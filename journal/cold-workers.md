@@ -71,4 +71,4 @@ On a quieter machine such a JVM took 17.0 CPU-seconds: tasks 5.7, C2 4.2, C1 2.4
 
 - **JDK 25 caches no machine code.** A JVM compiles 7,500 methods with C1 and 1,400 with C2, and no method takes over 4% of that. Every threshold trades compile time for slow code at about one to one.
 - **A request costs 0.25 ms and three packets, however small,** spread over Netty, protobuf and the kernel. Only fewer shards and connections reduce that. Cryptography is [a sixth of a cold connection](scale.md#where-the-time-goes), so resumption and other keys were not tried.
-- A relay still copies a shard through the heap, about 5% of the benchmark's time. Heartbeats on standby connections are about 8 of an idle worker's 12 packets per second, and [must stay frequent](failover.md).
+- A relay still copies a shard through the heap, about 5% of the benchmark's time. Heartbeats on standby connections are about 8 of an idle worker's 12 packets per second, and were [later made rarer](packets.md).
