@@ -197,6 +197,8 @@ final class TimeUses {
         programsByProcessId
                 .values()
                 .forEach(program -> program.addComparedDirectories(comparedPaths));
+        // An interpreter examines and lists each directory in which it looks for modules.
+        comparedPaths.removeAll(listedDirectories);
         return paths.stream()
                 .filter(
                         path -> {

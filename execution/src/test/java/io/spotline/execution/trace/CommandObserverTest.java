@@ -263,6 +263,7 @@ class CommandObserverTest {
                 "yes | head -1; timeout 0.05 sh -c 'while :; do cat ~/data/current; done' >/dev/null; :",
                 "ls -R ~/perl; tool; wrapper; perl -MLab -e 1",
                 "mkdir -p ~/config",
+                "PYTHONPATH=~/perl:~/python python3 -c 'import lab'",
                 "bash ~/bin/interpreter",
                 "python3 -c 'import lab, multiprocessing, tempfile; tempfile.TemporaryFile(); multiprocessing.Pool(2).map(abs, [1])'"
             })
