@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hit must give what its branch would compute at the moment at which it could start. */
 @EnabledOnOs(architectures = "amd64")
@@ -104,6 +105,17 @@ class CacheFreshnessIT {
         runs.options.setRerunStages(0, "call");
         assertThat(listMissedNames(runs.runJob("a", "a\nold\n")))
                 .containsExactly("sample", "joint");
+    }
+
+    @Test
+    @ExpectedToFail("The reused stages are fixed before the branches have their results")
+    void resumedJobReusesAStageAfterUnchangedBranches(@TempDir Path directory) throws Exception {
+        CachedRuns runs = new CachedRuns(directory, "resumed");
+        runs.options.setRetainsCompleted(true).setRetentionSeconds(3600);
+        runs.options.setResumedJobId(runs.runJob("a", "a\nold\n").getJobId());
+
+        assertThat(runs.runJob("a", "a\nold\n").getStagesList())
+                .anyMatch(stage -> stage.getName().startsWith("sortBy") && stage.getReused());
     }
 
     @Test
