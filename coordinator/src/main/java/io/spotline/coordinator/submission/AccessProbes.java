@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Finds at submission that a job is denied its data, before any machine is bought for it. */
 public final class AccessProbes {
@@ -22,7 +23,7 @@ public final class AccessProbes {
     /** {@code submission} has its pinned inputs. */
     public static void checkAccess(ObjectStore store, JobSubmitted submission) throws IOException {
         checkInputs(store, submission.getGraph());
-        checkLocalInputs(submission.getGraph());
+        checkLocalInputs(submission.getGraph(), Files::isReadable);
         checkOutput(store, submission.getDefinition().getOutputUri());
     }
 
@@ -47,12 +48,12 @@ public final class AccessProbes {
     }
 
     /** Each local file has permissions of its own. A task reports one that is absent. */
-    private static void checkLocalInputs(StageGraph graph) throws IOException {
+    static void checkLocalInputs(StageGraph graph, Predicate<Path> isReadable) throws IOException {
         for (String uri :
                 GraphSources.streamFiles(graph).map(InputSplit::getUri).distinct().toList()) {
             if (!uri.isEmpty() && !StorageUris.isS3Uri(uri)) {
                 Path file = StorageUris.getPath(uri);
-                if (!Files.isReadable(file) && Files.exists(file)) {
+                if (!isReadable.test(file) && Files.exists(file)) {
                     throw ErrorCode.ACCESS_DENIED.createException(
                             "input %s cannot be read: permission is denied to the cluster's user %s"
                                     .formatted(uri, System.getProperty("user.name")));

@@ -451,6 +451,7 @@ public final class HealthMonitor implements JobListener {
 
     private boolean canDrainWorker(WorkerState worker) {
         return worker.isHealthy()
+                && !isOnlyCandidate(worker)
                 && 2 * worker.slotCount <= fleet.getSlotCount()
                 && canSpareWorkers(verdictsByWorker.size() + 1)
                 && fleet.getWorkersByLoad().stream()
@@ -469,6 +470,25 @@ public final class HealthMonitor implements JobListener {
         return quarantinedCount <= computeMaxDrainedCount(activeCount)
                 && activeCount - quarantinedCount >= MIN_HEALTHY_COUNT
                 && jobs.stream().noneMatch(this::failsOnAllHealthyWorkers);
+    }
+
+    /** Returns whether a command that is due fits on {@code worker}, and on no healthy other. */
+    private boolean isOnlyCandidate(WorkerState worker) {
+        return jobs.stream()
+                .flatMap(job -> job.heavyStages.stream())
+                .filter(
+                        stage ->
+                                !stage.lineage.runnableRanks.isEmpty() || !stage.attempts.isEmpty())
+                .anyMatch(
+                        stage ->
+                                worker.canHoldTask(stage)
+                                        && fleet.getWorkers().stream()
+                                                .noneMatch(
+                                                        other ->
+                                                                other != worker
+                                                                        && other.isHealthy()
+                                                                        && other.canHoldTask(
+                                                                                stage)));
     }
 
     private static int computeMaxDrainedCount(int workerCount) {
@@ -522,6 +542,7 @@ public final class HealthMonitor implements JobListener {
                             ? isEveryWorkerQuarantined
                                     || (verdict.isSeparated() && isOtherSideLarger)
                             : !canSpareWorkers(verdictsByWorker.size())
+                                    || isOnlyCandidate(worker)
                                     || (worker.reachesStore && !fleet.hasWorkerWithStore());
             if (isNeeded || pollRecovery(worker, verdict)) {
                 endQuarantine(worker, listener);

@@ -41,7 +41,7 @@ final class WorkerProber {
      */
     record Outcome(boolean isFast, boolean isAsFastAsOthers, @Nullable String fault) {}
 
-    record Probe(WorkerState worker, ProbeRound round) {}
+    record Probe(WorkerState worker, ProbeRound round, boolean measuresSpeed) {}
 
     private final Fleet fleet;
     private final ProbeRounds rounds;
@@ -76,7 +76,7 @@ final class WorkerProber {
             }
         }
         rounds.startRound(round, TIMEOUT_MICROS, measuresSpeed);
-        return new Probe(worker, round);
+        return new Probe(worker, round, measuresSpeed);
     }
 
     /** Call once the round has finished. A probe without any reference passes. */
@@ -86,7 +86,9 @@ final class WorkerProber {
         List<WorkerState> references = round.getPeersByWorker().getOrDefault(worker, List.of());
         List<WorkerState> repliers = references.stream().filter(round::hasResult).toList();
         if (repliers.isEmpty()) {
-            return new Outcome(references.isEmpty(), references.isEmpty(), null);
+            // References whose disks block must not keep a worker out that answers.
+            return new Outcome(
+                    references.isEmpty(), probe.measuresSpeed() && round.hasResult(worker), null);
         }
         List<Link> referenceLinks =
                 round.listMeasuredLinks().stream().filter(link -> !link.includes(worker)).toList();

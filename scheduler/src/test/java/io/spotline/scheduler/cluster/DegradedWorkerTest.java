@@ -4,6 +4,7 @@ import static io.spotline.protocol.message.InputKind.INPUT_KIND_SHUFFLE;
 import static io.spotline.scheduler.cluster.ScriptedNetwork.FAST_BYTES_PER_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.message.CommandResources;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.SlowFetch;
 import io.spotline.protocol.message.WorkerEvent;
@@ -128,6 +129,34 @@ class DegradedWorkerTest {
         assertThat(network.listQuarantinedIds()).containsExactly(1L);
         network.advanceSeconds(30);
         assertThat(network.listQuarantinedIds()).isEmpty();
+    }
+
+    @Test
+    void readmitsAWorkerThatAnswersWhileNoOtherDoes() {
+        quarantineFirstWorker();
+        setFirstWorkersRates(FAST_BYTES_PER_SECOND, FAST_BYTES_PER_SECOND);
+        network.isSilent = workerId -> workerId != 1;
+
+        network.advanceSeconds(70);
+
+        assertThat(network.listQuarantinedIds()).isEmpty();
+    }
+
+    @Test
+    void readmitsTheOnlyWorkerThatHoldsACommand() {
+        cluster.removeWorker(1);
+        cluster.addWorker(1, 4);
+        network.advanceSeconds(21);
+        setFirstWorkersRates(SLOW_BYTES_PER_SECOND, SLOW_BYTES_PER_SECOND);
+        network.reportFailure(2, 1);
+        network.advanceSeconds(6);
+        assertThat(network.listQuarantinedIds()).containsExactly(1L);
+
+        cluster.resourcesByStageIndex.put(0, CommandResources.newBuilder().setCoreCount(4).build());
+        cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        network.advanceSeconds(20);
+
+        assertThat(cluster.leases).map(Lease::workerId).containsExactly(1L);
     }
 
     @Test
