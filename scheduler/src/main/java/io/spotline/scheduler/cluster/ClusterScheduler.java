@@ -110,13 +110,13 @@ public final class ClusterScheduler implements Scheduler {
     public List<SchedulerCommand> schedule(long nowMicros) {
         advanceTime(nowMicros);
         takeover.startLeading();
-        takeover.endGraceIfOver(nowMicros);
+        takeover.advanceTakeover(nowMicros);
         if (takeover.isAwaitingWorkers()) {
             components.compute.proposeProvisionalTimes(
                     recorder.scaleInterval(Housekeeping.INTERVAL_MICROS));
         } else {
             components.ledger.startObservation();
-            housekeeping.runIfDue(nowMicros);
+            housekeeping.runIfDue(nowMicros, takeover.isAdoptingFiles());
             recorder.recordFleetChanges();
             pass.runPhases();
         }

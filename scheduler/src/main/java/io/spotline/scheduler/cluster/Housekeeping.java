@@ -21,13 +21,18 @@ final class Housekeeping {
         this.recorder = recorder;
     }
 
-    void runIfDue(long nowMicros) {
+    /**
+     * While {@code isAdoptingFiles}, no worker is judged or released, since its files are unknown.
+     */
+    void runIfDue(long nowMicros, boolean isAdoptingFiles) {
         if (nowMicros < nextRunMicros) {
             return;
         }
         nextRunMicros = nowMicros + INTERVAL_MICROS;
         jobsById.values().forEach(job -> job.updateEndDelay(nowMicros));
-        reviewFleet();
+        if (!isAdoptingFiles) {
+            reviewFleet();
+        }
         reviewData(nowMicros);
         jobsById.values().forEach(job -> reviewJob(job, nowMicros));
         recorder.proposeAccountingIfDue();

@@ -21,6 +21,7 @@ final class Takeover {
     private final ClusterRecorder recorder;
     private MetadataRecord inheritedStatistics = MetadataRecord.getDefaultInstance();
     private FleetChanged inheritedFleet = FleetChanged.getDefaultInstance();
+    private final PostponedBranches postponedBranches;
     private boolean hasStarted;
 
     /** Null once the previous leader's workers are no longer awaited. */
@@ -32,6 +33,7 @@ final class Takeover {
         outbox = components.outbox;
         this.config = config;
         this.recorder = recorder;
+        postponedBranches = new PostponedBranches(components, config.maxLoadedPartitionCount() / 4);
         components.lineage.startTakeover();
     }
 
@@ -141,15 +143,26 @@ final class Takeover {
         }
     }
 
-    void endGraceIfOver(long nowMicros) {
+    /** Returns whether workers may hold files that the catalog still lacks. */
+    boolean isAdoptingFiles() {
+        return !postponedBranches.isEmpty();
+    }
+
+    /**
+     * Call before each scheduling pass. Ends the wait for the workers if it is over, and then
+     * adopts their files.
+     */
+    void advanceTakeover(long nowMicros) {
         if (grace != null && grace.isOver(nowMicros)) {
             grace.recordLosses(components.estimator, components.lifecycle, nowMicros);
             components.compute.finishTakeover(grace.hasAbsentWorkers());
             grace = null;
-            components.inventories.adoptCopies();
+            jobsById.values().forEach(postponedBranches::addJob);
+            components.inventories.adoptUrgentCopies();
             components.shardAdoption.adoptShards(true);
             components.lineage.finishTakeover(jobsById.values());
             components.fleet.getWorkers().forEach(this::subscribeAdoptedAttempts);
         }
+        postponedBranches.adoptBatch();
     }
 }

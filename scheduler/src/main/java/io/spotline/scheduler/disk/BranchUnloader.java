@@ -160,7 +160,8 @@ public final class BranchUnloader implements JobListener {
     }
 
     private static boolean isActive(StageRun stage) {
-        return stage.hasPendingWork()
+        return (stage.branch != null && stage.branch.isPostponed)
+                || stage.hasPendingWork()
                 || !stage.attempts.isEmpty()
                 || !stage.lineage.runnableRanks.isEmpty();
     }

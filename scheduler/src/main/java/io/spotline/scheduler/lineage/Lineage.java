@@ -49,7 +49,9 @@ public final class Lineage {
     public void finishTakeover(Collection<JobRun> jobs) {
         isTakingOver = false;
         for (JobRun job : jobs) {
-            job.branches.getStartedBranches().forEach(this::reviewBranch);
+            job.branches.getStartedBranches().stream()
+                    .filter(branch -> !branch.isPostponed)
+                    .forEach(this::reviewBranch);
             job.cache.hits.listIntactHits().forEach(this::reviewBranch);
         }
     }
@@ -127,10 +129,14 @@ public final class Lineage {
 
     public void propagateChanges() {
         for (Partition partition; (partition = changedPartitions.poll()) != null; ) {
-            if (partition.isCurrent() && !(isTakingOver && partition.stage.branch != null)) {
+            if (partition.isCurrent() && !isPostponed(partition.stage.branch)) {
                 updatePartition(partition);
             }
         }
+    }
+
+    private boolean isPostponed(@Nullable BranchRun branch) {
+        return branch != null && (isTakingOver || branch.isPostponed);
     }
 
     private void updatePartition(Partition partition) {

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** The state of one branch, from its start. Only {@link JobBranches} changes it. */
+/** The state of one branch, from its start. Only {@link JobBranches} changes its state. */
 public final class BranchRun {
     public enum State {
         RUNNING,
@@ -34,6 +34,12 @@ public final class BranchRun {
     final long sourceBytes;
 
     final List<StageRun> stages = new ArrayList<>();
+
+    /**
+     * Whether a new leader has yet to adopt its files. Until then it decides nothing about them.
+     */
+    public boolean isPostponed;
+
     State state = State.RUNNING;
     int completedStageCount;
     int rejectedRecordCount;

@@ -48,7 +48,35 @@ public final class InventoryQueue {
         }
     }
 
-    /** Call before a scheduling pass, and before any event that removes a holder. */
+    /** Adopts the copies of all stages other than those of postponed branches. */
+    public void adoptUrgentCopies() {
+        entriesByStage
+                .entrySet()
+                .removeIf(
+                        entry -> {
+                            JobRun job = jobsById.get(entry.getKey().jobId());
+                            StageRun stage =
+                                    job == null ? null : job.findStage(entry.getKey().stageIndex());
+                            boolean isUrgent =
+                                    stage == null
+                                            || stage.branch == null
+                                            || !stage.branch.isPostponed;
+                            if (isUrgent) {
+                                adoptStage(entry.getKey(), entry.getValue());
+                            }
+                            return isUrgent;
+                        });
+    }
+
+    public void adoptCopies(StageRun stage) {
+        StageId stageId = new StageId(stage.job.id, stage.index);
+        List<Entry> entries = entriesByStage.remove(stageId);
+        if (entries != null) {
+            adoptStage(stageId, entries);
+        }
+    }
+
+    /** Call before any event that removes a holder. */
     public void adoptCopies() {
         entriesByStage.forEach(this::adoptStage);
         entriesByStage.clear();

@@ -258,6 +258,9 @@ public final class ProtectionPlanner implements JobListener {
 
     /** Judges a stage that has just started, or a stage of a branch. */
     private void evaluateStage(StageRun stage, CostModel model) {
+        if (stage.branch != null && stage.branch.isPostponed) {
+            return;
+        }
         if (stage.branch != null && stage.isCompleted() && stage.job.policy.isAdaptive()) {
             stage.inputs.stream()
                     .filter(input -> input.branch != null && !input.isFrontier())

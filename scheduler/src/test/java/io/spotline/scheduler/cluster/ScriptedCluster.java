@@ -157,7 +157,7 @@ final class ScriptedCluster {
         records.forEach(new RecordApplier(components, takeover, recorder)::applyRecord);
         takeover.startLeading();
         registrations.forEach(takeover::registerWorker);
-        takeover.endGraceIfOver(10 * GRACE_MICROS);
+        takeover.advanceTakeover(10 * GRACE_MICROS);
         return Objects.requireNonNull(components.jobsById.get(JOB_ID));
     }
 

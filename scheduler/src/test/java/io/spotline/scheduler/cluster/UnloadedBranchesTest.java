@@ -162,4 +162,20 @@ class UnloadedBranchesTest {
         assertThat(cluster.findFailure().orElseThrow().getMessage())
                 .contains("nondeterministic function", "(read) of branch b0");
     }
+
+    @Test
+    void rebuildsOnlyTheLostBranchWhileItAdoptsTheOthersInBatches() {
+        cluster.replaceLeader();
+        cluster.messagesByWorkerId.clear();
+        cluster.registerWorker(createRegistrationWithGatheredFiles().removeStageInventories(7));
+
+        finishTasksBeforeCohort(Lease::getStageIndex);
+
+        assertThat(
+                        cluster.messagesByWorkerId.get(1L).stream()
+                                .flatMap(message -> message.getTasksList().stream()))
+                .extracting(task -> task.getKey().getStageIndex())
+                .containsExactlyInAnyOrder(
+                        0, getSourceIndex(7), getSourceIndex(7) + 1, BranchGraphs.COHORT_INDEX);
+    }
 }
