@@ -45,6 +45,8 @@ WORKER_LOSS_FRACTION = 0.8
 LATE_KILL_FRACTION = 0.95
 # The tasks that may have ended between the last report and a fault, or have been leased.
 MAX_UNREPORTED_TASK_COUNT = 1000
+# An attempt's id has the epoch of its leader above these bits.
+ATTEMPT_COUNTER_BITS = 36
 WIDE_BRANCH_STAGE_COUNT = 11
 TASKS_PER_BRANCH_STAGE = 376
 REPORT_INTERVAL_SECONDS = 0.5
@@ -121,7 +123,7 @@ class JobRun:
             self.record_figure("live_heap_mb", megabytes)
 
     def inject_fault(self, name: str, inject: Callable[[], None]) -> None:
-        """Time the fault until tasks have ended that only a new leader can have leased."""
+        """Time the fault until the first new lease, and until many further tasks have ended."""
         task_count = count_finished_tasks(self.get_report())
         task_count += min(MAX_UNREPORTED_TASK_COUNT, task_count // 50)
 
@@ -132,9 +134,33 @@ class JobRun:
                 or count_finished_tasks(report) > task_count
             )
 
-        with self.time_step(name):
+        start_epoch_seconds = time.time()
+        with self.time_step(f"{name}_progress"):
             inject()
             wait_until(has_resumed, self.benchmark.options.timeout_seconds, "progress")
+        lease_epoch_seconds = self.find_first_lease(start_epoch_seconds)
+        self.record_figure(
+            f"{name}_seconds",
+            lease_epoch_seconds and lease_epoch_seconds - start_epoch_seconds,
+        )
+
+    def find_first_lease(self, since_epoch_seconds: float) -> float | None:
+        """Return when the current leader leased its first task, apart from adopted ones."""
+        report = self.get_report()
+        path = (
+            f"/v1/jobs/{self.job_id}/attempts?since_epoch_seconds={since_epoch_seconds}"
+        )
+        leases = [
+            (
+                int(attempt["attempt_id"], 16) >> ATTEMPT_COUNTER_BITS,
+                -attempt["lease_seconds"],
+            )
+            for attempt in self.cluster.get_json(path)["attempts"]
+        ]
+        leader_epoch, negated_seconds = max(leases, default=(0, 0))
+        if leader_epoch <= report["leader_change_count"]:
+            return None
+        return float(report["submitted_epoch_seconds"] - negated_seconds)
 
     def list_steps(self, has_faults: bool) -> list[tuple[float, Callable[[], None]]]:
         """Return what to do at which fraction of the tasks, in ascending order."""
