@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The completed stages of the jobs that have not ended, for invitations. Thread-safe. */
 public final class CompletedStageIndexes {
-    private final Map<Long, BitSet> indexesByJobId = new LinkedHashMap<>();
+    private record Indexes(BitSet completed, BitSet saved) {}
+
+    private final Map<Long, Indexes> indexesByJobId = new LinkedHashMap<>();
 
     /** Null after a change. */
     private @Nullable List<CompletedStages> stages;
@@ -19,8 +21,16 @@ public final class CompletedStageIndexes {
     public synchronized void addRecord(MetadataRecord record) {
         if (record.hasStageCompleted()) {
             indexesByJobId
-                    .computeIfAbsent(record.getJobId(), _ -> new BitSet())
+                    .computeIfAbsent(
+                            record.getJobId(), _ -> new Indexes(new BitSet(), new BitSet()))
+                    .completed
                     .set(record.getStageCompleted().getStageIndex());
+            stages = null;
+        } else if (record.hasCheckpointSaved() && indexesByJobId.containsKey(record.getJobId())) {
+            indexesByJobId
+                    .get(record.getJobId())
+                    .saved
+                    .set(record.getCheckpointSaved().getStageIndex());
             stages = null;
         } else if (record.hasJobEnded()) {
             indexesByJobId.remove(record.getJobId());
@@ -32,17 +42,16 @@ public final class CompletedStageIndexes {
         if (stages == null) {
             stages =
                     indexesByJobId.entrySet().stream()
-                            .map(
-                                    job ->
-                                            CompletedStages.newBuilder()
-                                                    .setJobId(job.getKey())
-                                                    .addAllStageIndexes(
-                                                            job.getValue().stream()
-                                                                    .boxed()
-                                                                    .toList())
-                                                    .build())
+                            .map(job -> describeJob(job.getKey(), job.getValue()))
                             .toList();
         }
         return stages;
+    }
+
+    private static CompletedStages describeJob(long jobId, Indexes indexes) {
+        CompletedStages.Builder job = CompletedStages.newBuilder().setJobId(jobId);
+        indexes.completed.stream().forEach(job::addStageIndexes);
+        indexes.saved.stream().forEach(job::addSavedStageIndexes);
+        return job.build();
     }
 }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Shortens a registration by what the new leader already knows from the replicated records. */
@@ -28,14 +29,19 @@ public final class Inventories {
     /** Returns the tail of {@code partitions} without which a registration fits in one message. */
     public static List<PartitionInfo> listExcessPartitions(
             List<PartitionInfo> partitions, List<CompletedStages> completedStages) {
-        Predicate<PartitionInfo> isRecorded = createCompletionTest(completedStages);
+        Predicate<PartitionInfo> isRecorded =
+                createStageTest(completedStages, CompletedStages::getStageIndexesList);
+        Predicate<PartitionInfo> isSaved =
+                createStageTest(completedStages, CompletedStages::getSavedStageIndexesList);
         long inventoryBytes = 0;
         for (int index = 0; index < partitions.size(); index++) {
             PartitionInfo info = partitions.get(index);
             inventoryBytes +=
                     !isRecorded.test(info)
                             ? measureInfo(info)
-                            : isRow(info) ? MAX_ROW_BYTES : measureInfo(removeSideOutput(info));
+                            : isRow(info, isSaved)
+                                    ? MAX_ROW_BYTES
+                                    : measureInfo(removeSideOutput(info));
             if (inventoryBytes > MAX_INVENTORY_BYTES) {
                 return partitions.subList(index, partitions.size());
             }
@@ -63,13 +69,16 @@ public final class Inventories {
             Registration.Builder registration,
             Iterable<PartitionInfo> partitions,
             List<CompletedStages> completedStages) {
-        Predicate<PartitionInfo> isRecorded = createCompletionTest(completedStages);
+        Predicate<PartitionInfo> isRecorded =
+                createStageTest(completedStages, CompletedStages::getStageIndexesList);
+        Predicate<PartitionInfo> isSaved =
+                createStageTest(completedStages, CompletedStages::getSavedStageIndexesList);
         Map<Long, Map<Integer, StageInventory.Builder>> inventoriesByJobId = new LinkedHashMap<>();
         for (PartitionInfo info : partitions) {
             PartitionKey key = info.getKey();
             if (!isRecorded.test(info)) {
                 registration.addPartitions(info);
-            } else if (!isRow(info)) {
+            } else if (!isRow(info, isSaved)) {
                 registration.addPartitions(removeSideOutput(info));
             } else {
                 inventoriesByJobId
@@ -91,14 +100,14 @@ public final class Inventories {
                                 inventories.values().forEach(registration::addStageInventories));
     }
 
-    /**
-     * The test holds for the files that the completion records of {@code completedStages} describe.
-     */
-    private static Predicate<PartitionInfo> createCompletionTest(
-            List<CompletedStages> completedStages) {
+    /** The test holds for the files of the selected stages, other than pieces. */
+    private static Predicate<PartitionInfo> createStageTest(
+            List<CompletedStages> completedStages,
+            Function<CompletedStages, List<Integer>> getIndexes) {
         Map<Long, BitSet> indexesByJobId = new HashMap<>();
         for (CompletedStages job : completedStages) {
-            job.getStageIndexesList()
+            getIndexes
+                    .apply(job)
                     .forEach(
                             indexesByJobId.computeIfAbsent(job.getJobId(), _ -> new BitSet())::set);
         }
@@ -110,8 +119,8 @@ public final class Inventories {
         };
     }
 
-    private static boolean isRow(PartitionInfo info) {
-        return info.getObjectId() == 0 && info.getKey().getRunId() == 0;
+    private static boolean isRow(PartitionInfo info, Predicate<PartitionInfo> isSaved) {
+        return (info.getObjectId() == 0 || isSaved.test(info)) && info.getKey().getRunId() == 0;
     }
 
     private static PartitionInfo removeSideOutput(PartitionInfo info) {

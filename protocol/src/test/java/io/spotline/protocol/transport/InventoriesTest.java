@@ -2,6 +2,7 @@ package io.spotline.protocol.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.protocol.message.CheckpointSaved;
 import io.spotline.protocol.message.CompletedStages;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
@@ -99,6 +100,26 @@ class InventoriesTest {
                                 .addPartitionIndexes(3)
                                 .addDigests(4)
                                 .build());
+    }
+
+    @Test
+    void shortensAFileWithAnObjectIdOnceItsCheckpointIsSaved() {
+        MetadataRecord.Builder record = MetadataRecord.newBuilder().setJobId(7);
+        List<MetadataRecord> records =
+                List.of(
+                        record.setStageCompleted(StageCompleted.newBuilder().setStageIndex(1))
+                                .build(),
+                        record.setCheckpointSaved(CheckpointSaved.newBuilder().setStageIndex(1))
+                                .build());
+        Registration.Builder registration = Registration.newBuilder();
+
+        Inventories.addPartitions(
+                registration,
+                List.of(createInfo(7, 1, 9)),
+                Inventories.listCompletedStages(records));
+
+        assertThat(registration.getPartitionsList()).isEmpty();
+        assertThat(registration.getStageInventories(0).getDigestsList()).containsExactly(4L);
     }
 
     @Test
