@@ -188,6 +188,7 @@ class ProtectionPolicyTest {
                 .isGreaterThan(10);
 
         stage.progress.completedConsumerCount = 1;
+        stage.lineage.missingIndexes.clear();
 
         assertThat(ProtectionPolicy.chooseProtection(new StageCosts(stage, model), false))
                 .isEqualTo(new Protection(0, 10, 0, false));
