@@ -67,6 +67,23 @@ On a quieter machine such a JVM took 17.0 CPU-seconds: tasks 5.7, C2 4.2, C1 2.4
   probably because each file then allocates 1 MiB of tables, so that was reverted.
 - A busy worker's other threads woke 72 times a second, for 0.9% of its core. 30 of those were the disk monitor, which now runs once a second while the disk has room.
 
+## A second search (0.6.0)
+
+On 400 machines under `crash`, the compilers take 18.5 s per machine against 7.8 s without faults. The method was the one above, with 750,000 pairs, at load averages of 50 to 80, once per row. **Nothing was kept.**
+
+| Change | CPU-seconds of a JVM, without → with |
+| --- | --- |
+| `-XX:-AOTReplayTraining`, to avoid the 6,100 early compilations at tier 2 | 19.3 → 22.1 |
+| That, with tier 3 thresholds three to five times higher | 19.3 → 23.9 |
+| Tier 3 thresholds three to four times lower | 21.4 → 21.4 |
+| `Tier0ProfileDelayFactor=1`; `Tier2ProfileDelayFactor=25` | 21.4 → 21.4; 22.4 |
+| `Tier2ProfileDelayFactor=2000`; `-C1ProfileBranches`; earlier on-stack replacement at tier 3 | 19.9 → 19.7; 20.1; 20.0 |
+| The start alone, twice: no search for Groovy in picocli; no bytecode verification | 1.8 → at most 0.06 less |
+
+- The guess that the training lacks the paths of division and repair was wrong. In a run of ten workers with splits and stripes, about ten of the worker's named classes were not in the cache.
+- The cache cannot hold picocli's 160 classes, probably for their old class file version. Loading a job takes about 0.4 CPU-seconds, half of it for the check of its static fields.
+- `io.spotline.format` has 44% of C2's time, and no method over 1.5%.
+
 ## What stands in the way
 
 - **JDK 25 caches no machine code.** A JVM compiles 7,500 methods with C1 and 1,400 with C2, and no method takes over 4% of that. Every threshold trades compile time for slow code at about one to one.

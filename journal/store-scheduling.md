@@ -96,6 +96,32 @@ of the main path, and is soon used up. So it is withheld.
 
 The first stage has no counterpart: the other sources and their consumers are 0.5 s of work, and the second stage needs the whole shuffle.
 
+## More work for idle slots (0.6.0)
+
+On 400 machines under `crash`, the last upload had 1% of tasks in one night and 60% in the next. That was [a fault after a change of leader](bugs/new-leader-releases-deferred-stages.md), and is fixed.
+In the second night (c0b59a52, seed 70101, measured), the cores were still idle for 6 s at the end, and for 21 s at eleven barriers, of which the longest took 5, 3 and 3 s.
+So other ways to fill them were built, as patches that are not committed. Simulated on 400 workers with the [fitted options](bill-under-crash.md), seeds 1 to 11:
+
+| Design | No faults | `crash`: mean, worst | Bill | Copied |
+| --- | --- | --- | --- | --- |
+| **As it is: stage 59 waits for the last upload** | 316 s | 425.8, 444 s | 0.349 | 297 GB |
+| Nothing is deferred | 330 s | 439.4, 458 s | 0.344 | 291 GB |
+| Stage 59 also takes up to 60% of the slots after 1.5 s of idle time | 326 s | 436.4, 456 s | 0.346 | 292 GB |
+| Stage 82 is deferred too | 314 s | 427.0, 446 s | 0.351 | 302 GB |
+| Stage 13 is deferred too | 316 s | 433.9, 454 s | 0.355 | 324 GB |
+| That, and what exceeds two tasks per slot fills barriers after 0.4 s | 318 s | 431.2, 445 s | 0.350 | 321 GB |
+
+The standard error of a mean is 2 to 4 s, but the same seeds move together. Each bill is relative to its own row's run without faults, so **the slower designs have the lower bills.** That is no reason to choose one.
+
+- **The job has too little side work.** Stage 59 does not even fill the upload. A task of 7 s that fills a barrier of 1 s is missing there.
+- **Stage 13 has the right size, but keeps 8.5 GB in use** for 200 s more. Their repairs cost more than the idle time.
+- Pausing a deferred task for an urgent one was not built: it needs the memory of two tasks per slot, and has no more work to place.
+- The sink cannot start earlier, because it is a global sort. It ends 0.8 s after the 18.8 s that the cap needs for it and for the coverage, and the commit takes 0.7 s. The other outputs are written while the store is idle.
+- A wrong guess: that the last tasks of stage 13 starve behind deeper stages, and so expose its input to a burst. Ranking them higher changed 1 of 19 nights on 48 × 8 by over 2 s, and none of 11 on 400 × 1.
+- Six barriers precede a narrow reader, which could start early. They have about 6 s of the idle time. That needs attempts of a stage whose layout and input digests are not yet replicated, and was not built.
+
+Releasing workers gains nothing in the benchmark, whose fleet the chaos driver controls. With `--autoscale`, the rules below are unchanged.
+
 ## Releasing workers
 
 Once only sinks have run for a startup time, the fleet shrinks to their unfinished tasks and one further worker. Only the writers of a part wait for its sink to complete.

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -159,18 +158,19 @@ public final class TaskDispatcher implements JobListener {
                             isContended
                                     || job.branches.getPendingCount() > 0
                                     || current.isCompleted();
-                    boolean isLastWave =
-                            runnableCount + current.lineage.scanWaitingIndexes.cardinality()
-                                    <= fleet.getSlotCount() / 2;
-                    boolean allowsQueueing = hasOtherWork || !isLastWave;
-                    WorkerState worker;
-                    if (current.demand.isHeavy()) {
-                        worker = chooseHeavyWorker(current, allowsQueueing);
-                    } else if (current.sourceBytes > 0 && !hasOtherWork) {
-                        worker = chooseSourceWorker(current, isLastWave);
-                    } else {
-                        worker = chooseWorker(current, allowsQueueing, _ -> true);
-                    }
+                    boolean allowsQueueing =
+                            hasOtherWork
+                                    || runnableCount
+                                                    + current.lineage.scanWaitingIndexes
+                                                            .cardinality()
+                                            > fleet.getSlotCount() / 2;
+                    boolean limitsReads =
+                            !hasOtherWork
+                                    && SourceQueueRule.isFirstWave(current, fleet.getSlotCount());
+                    WorkerState worker =
+                            current.demand.isHeavy()
+                                    ? chooseHeavyWorker(current, allowsQueueing)
+                                    : chooseWorker(current, allowsQueueing, limitsReads);
                     // Other tasks can use the slots that are left beside heavy ones or uploads.
                     if (worker == null
                             && !current.demand.isHeavy()
@@ -353,20 +353,9 @@ public final class TaskDispatcher implements JobListener {
         }
     }
 
-    private @Nullable WorkerState chooseSourceWorker(StageRun stage, boolean isLastWave) {
-        WorkerState idleWorker = chooseWorker(stage, /* allowsQueueing= */ false, _ -> true);
-        return idleWorker != null
-                ? idleWorker
-                : chooseWorker(
-                        stage,
-                        /* allowsQueueing= */ true,
-                        SourceQueueRule.createQueueFilter(
-                                stage, fleet, isLastWave, outbox.getNowMicros()));
-    }
-
     /** With {@code allowsQueueing}, a worker gets tasks beyond its slots, to fetch ahead. */
     private @Nullable WorkerState chooseWorker(
-            StageRun stage, boolean allowsQueueing, Predicate<WorkerState> isSuitable) {
+            StageRun stage, boolean allowsQueueing, boolean limitsReads) {
         WorkerState choice = null;
         int skipCount = 0;
         for (WorkerState worker : fleet.getWorkersByLoad()) {
@@ -376,7 +365,7 @@ public final class TaskDispatcher implements JobListener {
             if (worker.load >= getCapacity(worker, allowsQueueing)) {
                 break;
             }
-            if (!isSuitable.test(worker)) {
+            if (limitsReads && !SourceQueueRule.acceptsRead(worker)) {
                 continue;
             }
             if (skipCount++ == MAX_FULL_WORKER_SKIPS) {
