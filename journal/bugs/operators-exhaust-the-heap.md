@@ -12,4 +12,4 @@ Found by an independent tester (a model) of the operators. Each job failed witho
 Flushes decide the last bits of floating-point sums, so the two combiner rules apply only to plans of version 4.
 
 **Cost:** one estimate per combined record and per row of a table. More tables are mapped.
-The limit is still per table, so a task with many large tables can exhaust the heap.
+[A later fix](buffers-counted-rows.md) limits the sum of the tables.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.spotline.format.source.InputSplits;
 import io.spotline.format.source.PinnedInputs;
+import io.spotline.plan.GraphSources;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.PackedTasks;
 import io.spotline.protocol.message.Source;
@@ -247,6 +248,11 @@ class SubmissionTest extends SingleMemberFixture {
                 ScriptedWorker.connectToLeader(group, ScriptedWorker.createRegistration(1))) {
             InputSplit split = worker.tasks.take().getSplits(0);
             assertThat(split.getUri()).isEqualTo(source.getGlob());
+            assertThat(
+                            worker.messages.stream()
+                                    .flatMap(message -> message.getStartedJobsList().stream())
+                                    .flatMap(job -> GraphSources.streamFiles(job.getGraph())))
+                    .isEmpty();
             assertThat(split.getEndOffset() - split.getStartOffset())
                     .isBetween(45L << 20, 46L << 20);
         }

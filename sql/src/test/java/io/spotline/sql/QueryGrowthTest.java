@@ -3,14 +3,16 @@ package io.spotline.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Ordinary queries take seconds at sizes at which a quadratic plan would take an hour. */
+/** Ordinary queries take seconds at sizes at which a quadratic plan would take many minutes. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class QueryGrowthTest extends CheckerFixture {
     @ParameterizedTest
@@ -136,6 +138,23 @@ class QueryGrowthTest extends CheckerFixture {
         assertThat(countPlanLines(createLateralQuery(join, 6)))
                 .isLessThan(3 * countPlanLines(createLateralQuery(join, 3)));
         checker.assertSameRows(createLateralQuery(join, 6));
+    }
+
+    @Test
+    @ExpectedToFail("The domain of each lateral join repeats the one before it.")
+    void addsAConstantNumberOfStepsForEachLateralJoinOfAChain() throws Exception {
+        checker.createTable("events", "SELECT range + 1 AS id FROM range(20)");
+        IntFunction<String> createQuery =
+                joinCount ->
+                        IntStream.range(0, joinCount)
+                                .mapToObj(
+                                        index ->
+                                                ", LATERAL (SELECT count(*) AS id FROM events p WHERE p.id < s%d.id) s%d"
+                                                        .formatted(index, index + 1))
+                                .collect(Collectors.joining("", "SELECT * FROM events s0", ""));
+
+        assertThat(countPlanLines(createQuery.apply(6)))
+                .isLessThan(3 * countPlanLines(createQuery.apply(3)));
     }
 
     private static String createLateralQuery(String join, int joinCount) {
