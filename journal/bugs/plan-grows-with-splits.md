@@ -32,5 +32,5 @@ A third of the plan is the sample sheet. In the slow runs, the client took 19 s 
 
 **What stands in the way of more:** 250,000 files, 64 MiB, and the 16 MiB of a sheet that `define` loads. Each is reached between 19,000 and 31,000 such samples.
 
-**Tests.** `SplitPlannerTest.unpacksTheTasksOfEarlierReleases` has the checksum of the tasks that the earlier planner gave for 300 random sources.
+**Tests.** `SplitPlannerTest.unpacksTheTasksOfEarlierReleases` has the checksum of the tasks that the earlier planner gave for 300 random sources. One comparison of 20,000, with 3 million tasks, was equal too.
 `SubmissionTest.acceptsMoreSplitsThanItsPlanCouldList` and `refusesWithTheFullSizeAndARemedy`, and `BranchPlansTest`.
