@@ -30,7 +30,7 @@ class UnfinishedPlansTest {
                             .toList());
         }
 
-        assertThat(unfinishedJobs).hasSize(3);
+        assertThat(unfinishedJobs.size()).isEqualTo(3);
         assertThat(submitPlan(60)).isFalse();
         unfinishedJobs.removeFirst();
         assertThat(submitPlan(60)).isTrue();
@@ -44,7 +44,7 @@ class UnfinishedPlansTest {
             submitPlan(1);
         }
 
-        assertThat(unfinishedJobs).hasSize(1 + 18);
+        assertThat(unfinishedJobs.size()).isEqualTo(1 + 18);
     }
 
     private boolean submitPlan(int megabyteCount) throws IOException, InterruptedException {
