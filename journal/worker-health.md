@@ -61,5 +61,5 @@ because the store's cap set the time.
 ## Not covered
 
 - None of this has run on separate machines. With `--peer-timeout 10s`, a verdict on links takes about 11 s.
-- A slow disk, and a lack of CPU time while a piped command runs, give stragglers but no verdict.
+- A lack of CPU time while a piped command runs gives stragglers but no verdict. Slow links, slow disks and splits are in [degraded-fleets.md](degraded-fleets.md), whose probes also replaced the timed end of a quarantine.
 - A store that answers with a denial passes the check at registration. Such a worker is quarantined per job, by its failed tasks.

@@ -27,8 +27,11 @@ public final class AttemptClassifier {
     /** The same bound in a stage without a finished task. */
     private static final long FIRST_TASK_HANGING_MICROS = 120_000_000;
 
-    /** The same for an attempt that has yet to consume a record: three intervals of its reports. */
-    private static final long FIRST_RECORD_TIMEOUT_MICROS = 15_000_000;
+    /** The same for an attempt that is inactive since it opened its input: three reports. */
+    private static final long FIRST_READ_TIMEOUT_MICROS = 15_000_000;
+
+    /** An attempt's start counts as activity, which its first report after up to 5 s contains. */
+    private static final long FIRST_ACTIVITY_REPORT_MICROS = 7_000_000;
 
     /** Each cancellation multiplies a task's timeout by this, so one that is only slow finishes. */
     private static final double HANGING_BACKOFF_FACTOR = 4;
@@ -242,8 +245,16 @@ public final class AttemptClassifier {
                                         HANGING_BACKOFF_FACTOR, attempt.task.hangCancellationCount);
     }
 
-    private static boolean awaitsFirstRecord(Attempt attempt) {
-        return attempt.hasHeldSlot() && attempt.activityMicros == 0 && !attempt.forecast.isKnown();
+    /** A read on a blocked mount neither returns nor fails. Requests to S3 have timeouts. */
+    private boolean isBlockedAtFirstRead(Attempt attempt) {
+        StageRun stage = attempt.task.stage;
+        String glob = stage.plan.getSource().getGlob();
+        return !glob.isEmpty()
+                && !glob.startsWith("s3:")
+                && !stage.hasCommand()
+                && attempt.hasHeldSlot()
+                && attempt.activityMicros - attempt.startMicros < FIRST_ACTIVITY_REPORT_MICROS
+                && attempt.measureInactiveMicros(outbox.getNowMicros()) > FIRST_READ_TIMEOUT_MICROS;
     }
 
     private boolean isStraggling(Attempt attempt) {
@@ -266,8 +277,7 @@ public final class AttemptClassifier {
         long elapsedMicros = outbox.getNowMicros() - sinceMicros;
         if (stage.results.count == 0) {
             // Another task would either give a result, or show that the job's code is that slow.
-            if (awaitsFirstRecord(attempt)
-                    && elapsedMicros > FIRST_RECORD_TIMEOUT_MICROS
+            if (isBlockedAtFirstRead(attempt)
                     && stage.attempts.stream().allMatch(other -> other.task == attempt.task)) {
                 return true;
             }

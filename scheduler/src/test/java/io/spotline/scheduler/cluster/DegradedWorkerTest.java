@@ -251,18 +251,21 @@ class DegradedWorkerTest {
         assertThat(listSourceLeases()).hasSize(2);
     }
 
-    @ParameterizedTest(name = "hasRecord={0}")
-    @ValueSource(booleans = {true, false})
-    void duplicatesTheFirstTaskOfAStageIfItConsumesNoRecord(boolean hasRecord) {
+    @ParameterizedTest
+    @CsvSource({"file:///volume/*, 1, 2", "file:///volume/*, 2, 1", "s3://bucket/*, 1, 1"})
+    void duplicatesTheFirstTaskOfAStageIfItsFirstLocalReadBlocks(
+            String glob, int activityReportCount, int expectedAttemptCount) {
+        cluster.graphEditor = graph -> graph.getStagesBuilder(0).getSourceBuilder().setGlob(glob);
         cluster.submitChain(2, 1, INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
         cluster.startTask(cluster.leases.getFirst());
-        if (hasRecord) {
+        for (int reportCount = 0; reportCount < activityReportCount; reportCount++) {
+            network.advanceSeconds(5);
             reportActivity(cluster.leases.getFirst());
         }
 
         network.advanceSeconds(20);
 
-        assertThat(listSourceLeases()).hasSize(hasRecord ? 1 : 2);
+        assertThat(listSourceLeases()).hasSize(expectedAttemptCount);
     }
 
     @Test
