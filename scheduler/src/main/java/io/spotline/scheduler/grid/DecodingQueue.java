@@ -25,12 +25,23 @@ final class DecodingQueue {
         filesByRow.computeIfAbsent(row, _ -> new LinkedHashSet<>()).add(file);
     }
 
-    /** Returns a new, modifiable map. */
-    Map<StageGrid, Integer> countFilesByGrid() {
-        Map<StageGrid, Integer> countsByGrid = new HashMap<>();
+    /**
+     * Returns the largest fraction of its files that waits here, of the grids that match {@code
+     * filter}.
+     */
+    double findMaxWaitingFraction(Predicate<StageGrid> filter) {
+        Map<StageGrid, Double> fractionsByGrid = new HashMap<>();
         filesByRow.forEach(
-                (row, files) -> countsByGrid.merge(row.grid, files.size(), Integer::sum));
-        return countsByGrid;
+                (row, files) ->
+                        fractionsByGrid.merge(
+                                row.grid,
+                                (double) files.size() / row.grid.stage.partitions.size(),
+                                Double::sum));
+        return fractionsByGrid.entrySet().stream()
+                .filter(entry -> filter.test(entry.getKey()))
+                .mapToDouble(Map.Entry::getValue)
+                .max()
+                .orElse(0);
     }
 
     /**

@@ -62,16 +62,12 @@ public final class ShardRepairer implements JobListener {
     private static final long WIDE_PARITY_DELAY_MICROS = 1_500_000;
 
     /**
-     * A <i>recovery</i> lasts while tasks wait for the decoding of this fraction of a stage, and
-     * for {@link #REFILL_MICROS} after that. Relays cannot throttle the shards that holders push,
-     * so the survivors of a burst then get orders only for what tasks wait for.
+     * While this fraction of a stage in use waits for decoders, and for a delay after that, the
+     * survivors of a burst repair only what tasks wait for.
      */
-    private static final double MIN_BURST_FRACTION = 0.1;
+    private static final double MIN_BURST_FRACTION = 0.05;
 
-    /** On a small fleet, the files must also be more than this many workers hold. */
-    private static final double MIN_BURST_WORKER_COUNT = 1.5;
-
-    private static final long REFILL_MICROS = 2_000_000;
+    private static final long BURST_REPAIR_DELAY_MICROS = 5_000_000;
 
     private record Decoding(Codeword codeword, WorkerState worker) {}
 
@@ -96,7 +92,7 @@ public final class ShardRepairer implements JobListener {
     private final Replicator replicator;
     private final Outbox outbox;
     private long nextRetryMicros;
-    private long recoveryEndMicros;
+    private long backgroundRepairMicros;
 
     public ShardRepairer(
             Fleet fleet,
@@ -130,7 +126,6 @@ public final class ShardRepairer implements JobListener {
         if (mayHaveVacancy && !changedFilesByGrid.isEmpty()) {
             placement.updatePositions();
         }
-        updateRecovery(changedFilesByGrid);
         for (Map.Entry<StageGrid, Set<Partition>> entry : changedFilesByGrid.entrySet()) {
             StageGrid grid = entry.getKey();
             int shardCount = chooseShardCount(grid);
@@ -158,47 +153,9 @@ public final class ShardRepairer implements JobListener {
         decodingQueue.offerFiles(
                 grid -> grid.stage.hasActiveReader() ? 0 : grid.stage.isFrontier() ? 1 : 2,
                 this::tryStartDecoding);
-    }
-
-    /** Queues the decodings that tasks wait for, and extends the recovery while they are many. */
-    private void updateRecovery(Map<StageGrid, Set<Partition>> changedFilesByGrid) {
-        changedFilesByGrid.forEach(
-                (grid, files) -> {
-                    if (!files.isEmpty() && grid.stage.hasActiveReader()) {
-                        files.stream()
-                                .filter(ShardRepairer::needsDecoding)
-                                .forEach(this::queueDecoding);
-                    }
-                });
-        Map<StageGrid, Integer> fileCountsByGrid = decodingQueue.countFilesByGrid();
-        decodedCodewords.forEach(
-                codeword -> fileCountsByGrid.merge(codeword.row.grid, 1, Integer::sum));
-        double minFraction =
-                Math.max(MIN_BURST_FRACTION, MIN_BURST_WORKER_COUNT / fleet.getWorkerCount());
-        fileCountsByGrid.forEach(
-                (grid, fileCount) -> {
-                    if (fileCount
-                                    > minFraction
-                                            * Math.max(
-                                                    grid.stage.partitions.size(), grid.countFiles())
-                            && grid.stage.hasActiveReader()) {
-                        recoveryEndMicros = outbox.getNowMicros() + REFILL_MICROS;
-                    }
-                });
-    }
-
-    private boolean isRecovering() {
-        return outbox.getNowMicros() < recoveryEndMicros;
-    }
-
-    private static boolean needsDecoding(Partition file) {
-        return file.isCurrent() && file.holders.isEmpty() && file.isAvailable();
-    }
-
-    private void queueDecoding(Partition file) {
-        Codeword codeword = Objects.requireNonNull(file.codeword);
-        if (!decodedCodewords.contains(codeword)) {
-            decodingQueue.addFile(codeword.row, file);
+        if (decodingQueue.findMaxWaitingFraction(grid -> isInUse(grid.stage))
+                > MIN_BURST_FRACTION) {
+            backgroundRepairMicros = outbox.getNowMicros() + BURST_REPAIR_DELAY_MICROS;
         }
     }
 
@@ -229,7 +186,7 @@ public final class ShardRepairer implements JobListener {
             return 0;
         }
         boolean isRepaired =
-                (stage.copies.targetCount > 0 && !isRecovering())
+                (stage.copies.targetCount > 0 && outbox.getNowMicros() >= backgroundRepairMicros)
                         || isInUse(stage)
                         || stage.checkpoint.state == CheckpointState.PENDING
                         || !stage.attempts.isEmpty();
@@ -247,7 +204,7 @@ public final class ShardRepairer implements JobListener {
                         ? stage.progress.endMicros + (grid.isShuffle ? WIDE_PARITY_DELAY_MICROS : 0)
                         : batchMicrosByGrid.getOrDefault(grid, stage.progress.startMicros)
                                 + stage.copies.parityIntervalMicros;
-        return outbox.getNowMicros() >= dueMicros && !isRecovering();
+        return outbox.getNowMicros() >= Math.max(dueMicros, backgroundRepairMicros);
     }
 
     private static boolean isInUse(StageRun stage) {
@@ -277,9 +234,12 @@ public final class ShardRepairer implements JobListener {
         Map<OrderKey, ShardOrder.Builder> ordersByKey = new LinkedHashMap<>();
         boolean isInUse = isInUse(grid.stage);
         for (Partition file : List.copyOf(changedFiles)) {
-            if (needsDecoding(file)) {
-                queueDecoding(file);
-            } else if (file.isCurrent() && file.isAvailable()) {
+            if (!file.isCurrent() || !file.isAvailable()) {
+                continue;
+            }
+            if (file.holders.isEmpty()) {
+                decodingQueue.addFile(Objects.requireNonNull(file.codeword).row, file);
+            } else {
                 orderShards(file, grid, shardCount, isInUse, ordersByKey);
             }
         }
@@ -329,9 +289,6 @@ public final class ShardRepairer implements JobListener {
                 isInUse && grid.isShuffle && shardIndexes.nextSetBit(0) < grid.columnCount;
         if (isUrgent) {
             shardIndexes.clear(grid.countBaseShards(), GridColumns.MAX_SHARD_COUNT);
-        } else if (isRecovering()) {
-            deferredFiles.add(file);
-            return;
         }
         codeword.startSend(holder, shardIndexes);
         ordersByKey
@@ -354,10 +311,6 @@ public final class ShardRepairer implements JobListener {
         }
         if (chooseShardCount(codeword.row.grid) == 0) {
             catalog.markChanged(file);
-            return true;
-        }
-        if (isRecovering() && !file.isRequired() && !file.stage.hasActiveReader()) {
-            deferredFiles.add(file);
             return true;
         }
         WorkerState worker =

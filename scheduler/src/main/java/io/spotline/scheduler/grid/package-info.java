@@ -11,9 +11,8 @@
  * its <i>cell</i>, the pair of a row and a shard index. The cells of a lost, draining or
  * quarantined relay go to different workers of its column, so that none receives them all, and the
  * holders send the missing shards, those that readers wait for first. The file of a lost holder is
- * decoded by one worker, which becomes its holder. After a burst, the decodings and stripes that
- * tasks wait for precede all other repairs. A file whose shards no relays accept gets a second
- * whole copy. Further parity leaves the existing shards valid. A new leader restores the grid from
- * the workers' reports.
+ * decoded by one worker, which becomes its holder. During a burst, only stages in use are repaired.
+ * A file whose shards no relays accept gets a second whole copy. Further parity leaves the existing
+ * shards valid. A new leader restores the grid from the workers' reports.
  */
 package io.spotline.scheduler.grid;

@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -374,55 +373,6 @@ class GridTest {
         listOtherRelayIds(PARITY_COUNT + 1).forEach(cluster::removeWorker);
         cluster.removeWorker(producer.workerId());
         assertThat(isRebuilding()).isFalse();
-    }
-
-    @Test
-    void sendsNoBackgroundShardsUntilTheDecodingsThatTasksWaitForHaveEnded() {
-        completeExpensiveStage();
-        // One worker of each row, so that every file can still be decoded.
-        List<Long> lostIds =
-                producers.stream()
-                        .map(lease -> lease.task().getRelays().getPeers(0).getWorkerId())
-                        .distinct()
-                        .toList();
-        lostIds.forEach(cluster::removeWorker);
-        LongStream.rangeClosed(WORKER_COUNT + 1, WORKER_COUNT + COLUMN_COUNT)
-                .forEach(
-                        workerId ->
-                                cluster.registerWorker(cluster.createRegistration(workerId, 1)));
-        List<Decoding> decodings = new ArrayList<>();
-        for (Lease lease : producers) {
-            producer = lease;
-            decodings.addAll(listDecodings());
-        }
-        assertThat(decodings).hasSize(COLUMN_COUNT);
-
-        acknowledgeAllOrdersAfter(6_000_000, lostIds);
-        assertThat(streamAllOrders()).noneMatch(GridTest::hasBurstParity);
-
-        decodings.forEach(decoding -> finishDecoding(decoding, TRANSFER_OUTCOME_SUCCEEDED));
-        acknowledgeAllOrdersAfter(3_000_000, lostIds);
-        assertThat(streamAllOrders()).anyMatch(GridTest::hasBurstParity);
-    }
-
-    private void acknowledgeAllOrdersAfter(long delayMicros, List<Long> lostIds) {
-        cluster.advanceTime(delayMicros);
-        for (Lease lease : producers) {
-            producer = lease;
-            if (!lostIds.contains(lease.workerId())) {
-                acknowledgeOrders(lease.workerId());
-            }
-        }
-    }
-
-    private Stream<ShardOrder> streamAllOrders() {
-        return cluster.messagesByWorkerId.values().stream()
-                .flatMap(List::stream)
-                .flatMap(message -> message.getShardOrdersList().stream());
-    }
-
-    private static boolean hasBurstParity(ShardOrder order) {
-        return order.getRelays().getShardIndexesList().getLast() >= COLUMN_COUNT + PARITY_COUNT;
     }
 
     @Test
