@@ -31,7 +31,7 @@ If they are shorter, a new JVM waits four times as long, and an idle older worke
 **The gain is not measured.** The table bounds it by 1.8 and 3.8 s per night; the undivided tasks were the fastest, so expect less. A stage with a few long tasks starts its splits up to 0.35 s later.
 
 The simulator has no cost for a stage's first task in a warm JVM. On 400 workers it gives 314.7 s instead of 315.9 s without faults, and 426.8 ± 2.7 s instead of 425.8 ± 3.7 s under `crash` (11 nights).
-On 200 real workers, where the delay is 0.2 s, stages 32, 33, 34, 40 and 63 took 3.1 s together, against 2.9 s for 0.5.0 on other machines (one run each, without revocations).
+On 200 real workers without revocations, there is little to gain: before this rule (92f4ca30), each of these stages ended at most 0.15 s after its last undivided task.
 
 ## What remains at a barrier
 
