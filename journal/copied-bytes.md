@@ -116,3 +116,4 @@ The checkpoints pay because this trace has one burst in 300 s. Without history t
 - The parity is restored within 20 s of a burst, also for stages that are obsolete 30 s later (25 GB). Waiting would assume that bursts do not follow each other.
 - A completed direct shuffle cannot get a code any more.
 - The measured price, 20 to 28 s per GB beside the requests, is half of the 45 s that a received GB added on 484 machines. Connections have no price. A higher price [gains 1 to 2 s](bill-under-crash.md).
+- [Useful protection](useful-protection.md) accounts for a measured night, and has the designs that were tried next.
