@@ -61,7 +61,7 @@ other, so lineage, division, failover and the worker's data path need no second 
 | Shared datasets | The key has their input files. The entry has the digests of their partitions, which the scheduler compares once this job has computed them. That covers their code and their commands' dependencies. |
 | Hits | The lookup is part of the submission record. The verdict follows from it, `dependency_changes` and the shared stages' completions, so it needs no record. A hit creates only *stand-ins* for its sinks and gathered stages. |
 | Spot checks | For each template stage that several hits have, one whole branch runs, chosen from the cheaper half by the job's id. A stage alone would need its inputs, which no entry has. After a difference, all branches run. |
-| Saving | Gathered stages are checkpointed, and the leader copies those objects and the output files within the store. Gathering, the commit and a failure wait for that, because each lets the sources be deleted. |
+| Saving | Gathered stages are checkpointed, and the leader copies those objects and the output files within the store. The commit and a failure wait for that, because each lets the sources be deleted. Gathering [waits only for the checkpoints](unchanged-night.md). |
 | Damage | An object is verified when read. Its branch then runs and replaces the stand-ins, and the entry is discarded. |
 | Deletion | A `cache_deleted` record starts a new generation, and is acknowledged once it is in the decision log. No leader uses an earlier generation again. The collector confirms its leadership and the fence before and after it deletes descriptors, and only then deletes data. |
 
@@ -254,7 +254,6 @@ The client's first definition of the branches has one thread, and takes 19 CPU-s
 
 ## Open
 
-- The leader saves 80 to 180 branches of 15 empty stages per second, on a loaded machine. A third of its CPU time is in the S3 client, for six requests per branch.
 - The checker's `failover` failed once, with seed 23008 and a mutant of the cache's key: a sink task that had ended while all coordinators were paused started again 90 ms after they resumed.
   The output was right. A speculative duplicate that precedes the queued report is the probable cause.
 - 100,000 paired samples with two lanes exceed the limit of 250,000 input files.

@@ -24,7 +24,7 @@ Every group but the coordinators' and the branches' had introduced regressions, 
 
 ## Leads, from reading unless stated
 
-- `CapacityCheck` takes templates for unfinished stages, so a job whose heavy commands are all cached may fail on small workers.
+- `CapacityCheck` fails a job on small workers even if its heavy commands are all cached. That is confirmed, and right: only a worker that could run a command may confirm its hits or spot-check them, so the job would otherwise wait 30 minutes and then fail with the same message (`CachedBranchesTest.failsWithTheRemedyIfNoWorkerCouldRunACachedCommand`).
 - `FileLists.expandLists` keeps one of two files with the same path. `readCsv` depends on `allowBadRecords`, which is only partly in its identity.
 - A `define` that takes its whole worker down is planned again without limit.
 - `sys.path.insert(0, dirname(__file__))` on a shared volume may import the client's live files. Python's `read_parquet(Path("run[1]/a.parquet"))` takes the path for a glob.

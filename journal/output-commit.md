@@ -46,7 +46,7 @@ only by a race of six leaders.
 
 ## Verification on the workers
 
-Release 0.6.0 [restricts this trust](bugs/damage-behind-unchanged-etag.md) to a job's own S3 parts.
+Release 0.6.0 [restricts this trust](bugs/damage-behind-unchanged-etag.md) to a job's own S3 parts, and [has workers read](unchanged-night.md) what must be read.
 
 The leader of 0.4.0 read the whole output before each commit, and again after a failover. That took 39 of the 389 s of the
 [weighted pipeline](weighted-nightly.md) on 100 machines, and more workers did not shorten it.

@@ -6,6 +6,6 @@ Found by independent testers (models) of reuse and of the core. Fixed.
 - **Cause:** Once a worker had run a task, it ignored other values in a branch, because a task can change a shared object such as a memo.
 - **Fix:** On such a difference, the worker checks whether the shared objects have changed: the values of `define`, and the items. If they have not, the job fails by name. So it does if a second definition differs from the first. Otherwise it continues as before. In either case, a branch whose values are not known to be the submitted ones reports unproven dependencies, so it is never saved.
 - **Options:** Failing on every difference would fail valid jobs with a shared memo. A flag in the leader would be lost at a failover; the side output is replicated.
-- **Cost:** A worker digests the items once. A job with a cache always collects side outputs. A branch that captures a memo which tasks have filled is not saved.
+- **Cost:** A worker digests the items once. A job with a cache always collects side outputs. A branch that captures a memo which tasks have filled was not saved, until [a later fix](shared-memo-prevents-caching.md).
 - **Open:** If tasks have changed a shared object, or one cannot be read, a value that differs from the submission, but not between two definitions, is only sampled on a second worker.
 - **Test:** `BranchDefinitionTest`

@@ -13,7 +13,7 @@ Found by independent testers (models) of the known issues and of input formats. 
 - **Cost:** Measured with 500 MB on one local worker, three runs of 0.5.0 and then three of the fix, at a load average of 35. Writing a directory took 4.5 to 5.2 s and now 4.5 to 4.6 s, from the page cache.
   Reading a committed S3 output took 1.5 to 2.1 s and now 1.9 to 2.2 s. Such an input crosses the store's cap twice, so a job that the cap bounds reads it for twice as long.
   Each branch verifies its input anew: 20 branches that read one region each of a BAM file of 12.6 MB requested 274 MB.
-- **Not built:** a task that verifies files on workers. Where the store computes no checksum, the leader's link bounds the commit, as in 0.4.0.
+- **Later:** [Workers took over](../unchanged-night.md) the leader's reads of large files.
 - **Tests:** `VerifiedVersionsTest`, `CommitVerificationTest.rebuildsPartThatIsDamagedAtTheSameLengthAndTime`, `DamagedOutputTest`
 
 ## The exception: a job's own S3 parts

@@ -9,3 +9,16 @@ Found by independent testers (models) of reuse and of the known issues. Fixed, e
 - **Cost:** A command that runs `date`, even for a log, is never reused. One that copies or examines a data file runs again if new workers have it with another time. The sequencing example is still reused.
 - **Open:** The clock is read through the vDSO. Hiding the vDSO would make the reads visible, but not their use: Bash, Python and bwa read the clock at every start. (That follows from their behavior; I did not build it.) The same holds for `fstat`. Both have a test that is expected to fail. Outdated bytecode that is copied after its source is not recognized.
 - **Test:** `CommandObserverTest`. Three of its scripts used `date` only for changing text, and now use `echo $$`. Its edit of a file now keeps the file's time, so that only the content can reveal it.
+
+## A second attempt
+
+- **An open file's time** now counts, unless its reader is a shell, one of some twenty text filters, a decompressor or one of the five programs above. A program's standard input counts as read.
+  The cost: a Python script or another aligner that reads a data file by path runs again if new workers have that file with another time. Side files, shared volumes and images are unaffected.
+  One of the tester's 42 scripts, `python_data`, was a hit and now runs again for that reason. bwa, samtools and bcftools are still reused.
+- **An entered directory's time** counts if one program has examined two directories of one parent, which a comparison does and the resolution of a path does not.
+  The first version also counted Python's module directories, whose times change when it writes bytecode, so that such a command was never saved. Listed directories are therefore excepted.
+  Counting every examined directory was rejected: `realpath` examines `/data`, which gains an entry each night.
+- **The clock** stays open. With a preloaded library that counts reads of the real-time clock (measured), `bash -c :` made 3, `python3 -c 1`, `perl -e 1`, an empty `awk` program and `samtools markdup` 1 each, and `bwa mem` 4.
+  A script that uses the time made one more. So treating a read as a use ends the reuse of every command, and a count of start-up reads would differ by version, and be exceeded by any log line.
+- **Still open:** the clock; one entered directory that is compared with a file or with a directory elsewhere; a descriptor other than 0 that a shell opens for a program.
+- **Tests:** `noticesTheTimeOfAnOpenFile` and `noticesTheTimeOfADirectoryThatItEnters` were expected to fail, and pass. `noticesTheTimeOfTheOnlyDirectoryThatItExaminesAndEnters` is expected to fail.

@@ -10,7 +10,9 @@
  *       the job.
  *   <li>Copy the parts of reused outputs to the job's attempts. Read each part, and each file that
  *       a part lists, unless it is an S3 version whose checksum the store has confirmed at this
- *       job's upload or copy. Workers rebuild what is absent or damaged.
+ *       job's upload or copy. Workers rebuild what is absent or damaged. The copies of a cache's
+ *       files start earlier, and {@link io.spotline.storage.output.AttemptFiles} keeps their
+ *       results.
  *   <li>For a directory, fill the staging directory that the commit record names.
  * </ol>
  *
