@@ -291,3 +291,20 @@ In each case a second reader (a model), who did not write the change, compared t
 | `FileTablesTest.keepsAmbiguousNumbersAsText` | `0,5` is refused. | As strict: the old values are asserted with `all_varchar`. |
 | `HangingTaskIT.failsJobWhoseCommandsHangInEverySlotBeforeTheFirstResult` | Waits for the command with that id, not for any process | It failed once at a load of 150, when process ids wrapped every 50 s. That the id had been reused is inferred, not observed. A leaked command still fails it. |
 | `ResourceLimitsIT.evictsTheCopiesThatFillTheDiskOfALargeTask` | Waits until each worker holds 24 MB, not until 48 MB are copied | It timed out once at a load of 140. The result of a duplicated task is a copy that nobody has sent, which would leave 47 MB; that cause is from reading. The job and the assertions are unchanged. |
+
+## Release 0.6.0, the changes for speed
+
+A second reader (a model), who wrote none of the changes, compared each test that lost or changed a line with c0b59a52.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `WorkerHealthTest.drainsTheWorkerThatBrokenLinksHaveInCommonForLongerEachTime` | A readmission needs a probe, and nobody answered one during the wait. | Weakened, and restored. It passed with a quarantine that never doubles. The workers now answer throughout, and that mutation fails it. |
+| `WorkerHealthTest`, two verdicts on links | They may take 3 s instead of 1 s. | Slightly weaker, and justified: a verdict now awaits a probe's timeout. A new test requires that links which pass it cause none. |
+| `SourceTailTest` | 180 tasks instead of 120. The queued lease was 10 s younger, and one test waited 2 s longer. | Weakened, and restored: both leases have their former age, and both test methods are as before. The task count stays, since the first wave has one read per slot. |
+| `PartSizeTest` | The first report comes after 400 ms instead of 300 ms. | Justified: that is the new minimum age of a split on 400 workers, which `ShortTaskTest` covers. The assertions are unchanged. |
+| `RefusedPublicationTest` | Moves the staging directory before it releases the former leader's thread. | As strict. That removes a race in the setup. |
+| `CommitVerificationTest` | Recognizes a read by its new method name. | As strict: it still requires exactly two reads. |
+| `BlockedStoreTest`, `CommandObserverTest`, `DialectTest`, `WorkerHealthTest.keepsTheOnlyHolderInUseDuringAShortOutageOfAllLinks` | Five tests are no longer expected to fail. | Stricter. `CommandObserverTest` has a new expected failure for the case that remains. |
+| `CachedBranchesTest`, `PackedBranchesTest` | 100 further seeds; the refusal must name the full size. | Stricter. |
+| `TaskLogWriterTest`, `InventoriesTest`, `VerifiedVersionsTest`, `ObjectStoreContract`, `AssembledFilesContract`, `InvariantCheckerTest`, `SequentialFiles`, `ScriptedCluster` | New arguments, fields or method names | As strict. |
+| `BranchDefinitionTest`, `ControlConnectionTest`, `RandomSchedule`, `RandomScheduleTest`, `WorkerFaultsTest` | Setup is extracted for new tests. | As strict: the same seeds, workloads and limits. |

@@ -21,19 +21,30 @@ class SourceTailTest {
         LongStream.rangeClosed(1, 60).forEach(workerId -> cluster.addWorker(workerId, 1));
         cluster.advanceTime(30_000_000);
         cluster.submitChain(2, 180, InputKind.INPUT_KIND_SHUFFLE, PolicyKind.LINEAGE);
+        // The first wave has one read per slot.
+        while (listFirstWorkerLeases().size() < 2) {
+            finishOtherTask();
+        }
         cluster.advanceTime(10_000_000);
         while (cluster.leases.size() > 2) {
-            cluster.finishTask(
-                    cluster.leases.stream()
-                            .filter(lease -> lease.workerId() != 1)
-                            .findFirst()
-                            .orElseThrow(),
-                    1);
+            finishOtherTask();
         }
-        List<Lease> lastLeases =
-                cluster.leases.stream().filter(lease -> lease.workerId() == 1).toList();
+        List<Lease> lastLeases = listFirstWorkerLeases();
         assertThat(lastLeases).hasSize(2);
         return lastLeases;
+    }
+
+    private List<Lease> listFirstWorkerLeases() {
+        return cluster.leases.stream().filter(lease -> lease.workerId() == 1).toList();
+    }
+
+    private void finishOtherTask() {
+        cluster.finishTask(
+                cluster.leases.stream()
+                        .filter(lease -> lease.workerId() != 1)
+                        .findFirst()
+                        .orElseThrow(),
+                1);
     }
 
     private List<Integer> listLeasedTasksAfter(long micros) {
@@ -49,7 +60,6 @@ class SourceTailTest {
         int runningIndex = leases.getFirst().task().getKey().getPartitionIndex();
         int queuedIndex = leases.getLast().task().getKey().getPartitionIndex();
 
-        cluster.advanceTime(TASK_MICROS);
         cluster.startTask(leases.getFirst());
 
         assertThat(listLeasedTasksAfter(300_000)).containsExactly(runningIndex, queuedIndex);

@@ -219,9 +219,10 @@ class WorkerHealthTest {
 
             reportLinkFailure(4, 1, true);
             confirmBrokenLinks();
-            cluster.advanceTime((expectedSeconds - 1) * 1_000_000L);
-            assertThat(listQuarantinedIds()).containsExactly(1L);
             assertNamedInReport(1, "links to 3 peers are broken");
+            // Without replies to its probes, a worker would stay quarantined for any duration.
+            network.advanceSeconds(expectedSeconds - 1);
+            assertThat(listQuarantinedIds()).containsExactly(1L);
 
             network.advanceSeconds(2);
             assertThat(listQuarantinedIds()).isEmpty();
