@@ -14,6 +14,7 @@ import io.spotline.testsupport.TestEnvironments;
 import io.spotline.testsupport.TestPython;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +105,8 @@ class BatchFunctionIT {
     void reusesTheStageUntilAModuleOrAFileOfOneBatchChanges() throws Exception {
         Path library = Files.createDirectory(directory.resolve("library"));
         Files.writeString(library.resolve("constants.py"), "OFFSET = 1");
-        Files.writeString(library.resolve("late"), "0");
+        FileTime lateTime =
+                Files.getLastModifiedTime(Files.writeString(library.resolve("late"), "0"));
         writeFunction(
                 """
                 sys.path.append(DIRECTORY + '/library')
@@ -124,7 +126,7 @@ class BatchFunctionIT {
             assertThat(resumeJob(cluster, first).getReuseDescription()).contains("library/late");
             assertThat(readNumbers(cluster)).endsWith(405L);
 
-            Files.writeString(library.resolve("late"), "0");
+            Files.setLastModifiedTime(Files.writeString(library.resolve("late"), "0"), lateTime);
             Files.writeString(library.resolve("constants.py"), "OFFSET = 20");
             assertThat(resumeJob(cluster, first).getReuseDescription()).contains("constants");
             assertThat(readNumbers(cluster)).isEqualTo(listNumbers(20));
