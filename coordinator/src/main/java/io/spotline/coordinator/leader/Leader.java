@@ -32,6 +32,7 @@ import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.scheduler.model.Task;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -205,7 +206,9 @@ final class Leader implements PublishingTenure {
             }
         }
         List<StateRecord> retainedRecords = getState().getRecordsAfter(0);
-        schedulerThread = createThread("scheduler", () -> runScheduler(newLoop, retainedRecords));
+        List<StateRecord> undeliveredRecords = new ArrayList<>(retainedRecords);
+        schedulerThread =
+                createThread("scheduler", () -> runScheduler(newLoop, undeliveredRecords));
         schedulerThread.start();
         workerEndpoint.setTaskLogWriter(taskLogs);
         workerEndpoint.setLoop(newLoop);

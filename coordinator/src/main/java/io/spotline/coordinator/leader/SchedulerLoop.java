@@ -128,11 +128,15 @@ final class SchedulerLoop {
         return config.leaderEpoch();
     }
 
-    /** Runs until it is interrupted or the scheduler throws. */
+    /**
+     * Runs until it is interrupted or the scheduler throws. Empties {@code retainedRecords}, which
+     * would otherwise outlive their jobs.
+     */
     void runLoop(List<StateRecord> retainedRecords) throws InterruptedException {
         List<Runnable> batch = new ArrayList<>();
         try {
             feed.deliverRecords(retainedRecords);
+            retainedRecords.clear();
             PauseDetector pauses = new PauseDetector();
             while (true) {
                 deliverResponses();
