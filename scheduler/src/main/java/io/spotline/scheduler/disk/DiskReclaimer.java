@@ -113,6 +113,9 @@ public final class DiskReclaimer {
                 stage -> !isDisposable(stage) || (!stage.hasActiveReader() && deleteCopies(stage)));
         for (Iterator<StageRun> stages = job.obsoleteStages.iterator(); stages.hasNext(); ) {
             StageRun stage = stages.next();
+            if (job.cache.needsCheckpoint(stage)) {
+                continue;
+            }
             checkpoints.releaseCheckpoint(stage);
             // The repair of a corrupt checkpoint can bring an obsolete stage back for a while.
             if (!stage.hasActiveReader() && deleteFiles(stage)) {

@@ -271,12 +271,11 @@ public final class JobCache {
         return !unsavedIndexes.isEmpty();
     }
 
-    /** Returns whether a copy to the cache can still read the checkpoint of {@code stage}. */
+    /** Returns whether {@code stage} has yet to be uploaded, or to be copied to the cache. */
     public boolean needsCheckpoint(StageRun stage) {
         return stage.branch != null
                 && !stage.branch.isCached()
                 && unsavedIndexes.get(stage.branch.index)
-                && !uploadingBranches.contains(stage.branch)
                 && stage.isGathered();
     }
 

@@ -127,8 +127,7 @@ public final class CheckpointTransfers implements JobListener {
                         || stage.checkpoint.hasStoreCopies;
         if (hasObjects
                 && stage.checkpoint.state != CheckpointState.RELEASED
-                && !stage.plan.getIsNondeterministic()
-                && !stage.job.cache.needsCheckpoint(stage)) {
+                && !stage.plan.getIsNondeterministic()) {
             applyRelease(stage);
             outbox.proposeRecord(
                     stage.job.id,

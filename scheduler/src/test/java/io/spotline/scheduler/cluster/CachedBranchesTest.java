@@ -503,6 +503,35 @@ class CachedBranchesTest {
     }
 
     @Test
+    void savesARepairedHitWhoseUploadEndsAfterTheCohort() {
+        submitJob();
+        runUntil(this::isCohortLeased);
+        int damagedIndex = findHitIndex();
+        isDamaged = index -> index == damagedIndex;
+        replaceWorker(1, 2);
+        List<Transfer> heldUploads = new ArrayList<>();
+        for (int step = 0; step < 200; step++) {
+            List<Transfer> transfers =
+                    cluster.transfersByWorkerId.getOrDefault(2L, new ArrayList<>());
+            transfers.stream()
+                    .filter(transfer -> transfer.getKind() == TransferKind.TRANSFER_KIND_UPLOAD)
+                    .filter(
+                            transfer ->
+                                    findBranchIndex(transfer.getKey().getStageIndex())
+                                            == damagedIndex)
+                    .forEach(heldUploads::add);
+            transfers.removeAll(heldUploads);
+            runStep();
+        }
+        assertThat(cluster.createReport().getStages(COHORT_INDEX).getFinishedTaskCount()).isOne();
+
+        heldUploads.forEach(upload -> finishTransfer(2, upload));
+        runUntil(cluster::isCommitDecided);
+
+        assertThat(listSaves()).extracting(SaveEntry::branchIndex).containsExactly(damagedIndex);
+    }
+
+    @Test
     void computesAHitWhoseOutputFileIsDamaged() {
         cluster.decidesCommits = false;
         submitJob();
