@@ -138,7 +138,15 @@ class JobRun:
         with self.time_step(f"{name}_progress"):
             inject()
             wait_until(has_resumed, self.benchmark.options.timeout_seconds, "progress")
-        lease_epoch_seconds = self.find_first_lease(start_epoch_seconds)
+        # Adopted results can account for the progress before a new attempt has ended.
+        while not (lease_epoch_seconds := self.find_first_lease(start_epoch_seconds)):
+            if (
+                self.get_report()["state"] in FINAL_STATES
+                or time.time()
+                > start_epoch_seconds + self.benchmark.options.timeout_seconds
+            ):
+                break
+            time.sleep(REPORT_INTERVAL_SECONDS)
         self.record_figure(
             f"{name}_seconds",
             lease_epoch_seconds and lease_epoch_seconds - start_epoch_seconds,
