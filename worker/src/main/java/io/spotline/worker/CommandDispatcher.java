@@ -26,6 +26,7 @@ import io.spotline.protocol.transport.Inventories;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.worker.attempt.AttemptSideFiles;
 import io.spotline.worker.attempt.TaskAttempt;
+import io.spotline.worker.concurrent.CoalescedAction;
 import io.spotline.worker.disk.PartitionId;
 import io.spotline.worker.job.DeletedJobs;
 import io.spotline.worker.job.DiskMonitor;
@@ -60,6 +61,7 @@ public final class CommandDispatcher {
     private final TaskServices services;
     private final FetchContext context;
     private final DiskMonitor diskMonitor;
+    private final CoalescedAction fetchResumption;
     private final RetainedFiles retainedFiles;
     private final PauseMeter pauseMeter = new PauseMeter(System.nanoTime());
     private final DeletedJobs deletedJobs = new DeletedJobs();
@@ -70,6 +72,7 @@ public final class CommandDispatcher {
     public CommandDispatcher(TaskServices services) {
         this.services = services;
         context = services.fetchContext();
+        fetchResumption = new CoalescedAction(context.loop(), this::resumeFetches);
         diskMonitor = new DiskMonitor(context.loop(), context.partitions(), this::listFileWriters);
         retainedFiles = new RetainedFiles(services, diskMonitor::getTemporaryBytes);
         context.loop().scheduleAction(ACTIVITY_REPORT_INTERVAL, this::reportActivity);
@@ -318,6 +321,11 @@ public final class CommandDispatcher {
                 job.getTable(update.getStage().getStageIndex()).applyUpdate(update);
             }
         }
+        fetchResumption.requestRun();
+    }
+
+    /** Examines every slice that has no holder, while each rebuilt partition sends an update. */
+    private void resumeFetches() {
         // A peer that is alive again can serve the fetches of any table.
         for (WorkerJob job : jobsById.values()) {
             job.getTables().forEach(LocationTable::resumeFetches);
