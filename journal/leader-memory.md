@@ -58,6 +58,9 @@ The schedule of snapshots and full entries was not measured by itself. By count,
 That run led to the batches, and to two smaller changes. An uploaded file of a saved stage is registered as a row of 10 bytes, not with its whole description.
 And a leader kept the list of the records that it had inherited for its whole tenure, and so a night's state after the job had ended.
 
+At 51614bb8, which has the batches and the rows, a new leader leased its first task 2.1 s after the early kill and **3.3 s** after the late one (1.6 s with 160 samples).
+The live heap at 90% was 508 MB against 155 MB: **3.3 times, so the target of 3 is missed**. Dropping stale entries sooner gained nothing there; the reason was not examined.
+
 ## Options
 
 | Option | Why not |
