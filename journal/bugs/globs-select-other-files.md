@@ -11,5 +11,5 @@ Found by independent testers (models) of input formats and of the manual's night
 
 - **Rejected:** Reading the file of the literal name. A shell creates such a file from a pattern without a match, and it would then hide the real matches.
 - **Cost:** Three listings per directory around Parquet files, except partition directories and the files of a job's output; they are concurrent. Up to two requests for a glob with braces. A table that was only appended to is refused too.
-- **Open:** Iceberg's `metadata` directory has no distinctive name, and a log that may not be listed is not found.
+- **Open:** A log that may not be listed is not found. Iceberg was [fixed later](globs-read-backups-and-iceberg-tables.md).
 - **Tests:** `ObjectStoreContract` and `RegionReadsTest.parsesNoIndexThatReplacesTheExtensionOfACramFile`.

@@ -19,9 +19,10 @@ public final class InputNames {
 
     private static final String TEMPORARY_EXTENSION =
             "\\.(tmp|_COPYING_|partial|filepart|crdownload|inprogress)";
-    // A writer can fill "day=2.tmp", and then rename it to "day=2".
+    // A writer can fill "day=2.tmp", and then rename it to "day=2". "day=2~" is the backup of
+    // "day=2" that "mv --backup" leaves.
     private static final Pattern STAGED_PARTITION_NAME =
-            Pattern.compile("[^=]*=.+" + TEMPORARY_EXTENSION);
+            Pattern.compile("[^=]*=.+(~|" + TEMPORARY_EXTENSION + ")");
     private static final Pattern AUXILIARY_DIRECTORY_NAME =
             Pattern.compile("_(parts|temporary|te?mp|_MACOSX)");
     private static final Pattern AUXILIARY_NAME =

@@ -18,7 +18,7 @@ class PartitionDirectoriesTest {
     @TempDir private Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {".tmp", ".partial", ".inprogress", "._COPYING_"})
+    @ValueSource(strings = {".tmp", ".partial", ".inprogress", "._COPYING_", "~", ".~1~"})
     void refusesAPartitionThatCanBeAStagingDirectory(String suffix) throws IOException {
         createFiles("day=1/a.csv", "day=2" + suffix + "/a.csv");
 
@@ -41,6 +41,39 @@ class PartitionDirectoriesTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> expandGlob(glob))
                 .withMessageContaining("run=7/_delta_log/");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "v1.metadata.json",
+                "v12.gz.metadata.json",
+                "v3.metadata.json.gz",
+                "00001-0f3c5a1e-7b2d-4c88-9e41-d6a0b5c7e912.metadata.json"
+            })
+    void refusesTheFilesOfAnIcebergTable(String metadataName) throws IOException {
+        createFiles(
+                "a/data/0.parquet",
+                "t/data/day=1/0.parquet",
+                "t/metadata/0.avro",
+                "t/metadata/" + metadataName);
+
+        for (String glob : List.of("**/*.parquet", "t/data/*/*.parquet", "t/data/day=1")) {
+            assertThatIllegalArgumentException()
+                    .as(glob)
+                    .isThrownBy(() -> expandGlob(glob))
+                    .withMessageContaining("t/metadata/");
+        }
+        assertThat(expandGlob("t/data/day=1/0.parquet")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"metadata", "metadata/s1.metadata.json", "metadata/2024-01.metadata.json"})
+    void readsFilesBesideMetadataThatIsNotFromIceberg(String path) throws IOException {
+        createFiles("t/data/0.parquet", "t/" + path);
+
+        assertThat(expandGlob("t/data/*.parquet")).hasSize(1);
     }
 
     private void createFiles(String... paths) throws IOException {

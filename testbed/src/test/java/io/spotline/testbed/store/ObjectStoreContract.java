@@ -300,9 +300,11 @@ abstract class ObjectStoreContract implements ExportContract {
 
     @Test
     void skipsNoDirectoryForTheNameOfAMarkerOrTemporaryFile() throws IOException {
-        putObjects("a/type=.tmp/1", "a/type=x~/1", "b/1", "b/run.partial/2", "c/1", "c/_logs/2");
+        putObjects("a/type=.tmp/1", "a/type=~/1", "b/1", "b/run.partial/2", "c/1", "c/_logs/2");
+        putObjects("d/type=x/1", "d/type=x~/1");
 
-        assertThat(expandGlob("a/**")).containsExactly("a/type=.tmp/1", "a/type=x~/1");
+        assertThat(expandGlob("a/**")).containsExactly("a/type=.tmp/1", "a/type=~/1");
+        assertThatThrownBy(() -> expandGlob("d/**")).hasMessageContaining("d/type=x~/1, because");
         assertThat(expandGlob("a/*/1")).hasSize(2);
         assertThatThrownBy(() -> expandGlob("b/**"))
                 .hasMessageContaining("b/run.partial/2, because");
