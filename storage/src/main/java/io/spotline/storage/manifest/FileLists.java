@@ -95,7 +95,8 @@ public final class FileLists {
      * Replaces each output's lists by their files, in name order. Objects are below {@code
      * baseUri}.
      *
-     * @throws OutputLimitException if the result exceeds {@link OutputManifest#MAX_BYTES}
+     * @throws OutputLimitException if the result exceeds {@link OutputManifest#MAX_BYTES}, or files
+     *     with different content have one path
      */
     public static OutputManifest expandLists(
             FileListReader reader, OutputManifest manifest, String baseUri) throws IOException {
@@ -112,7 +113,9 @@ public final class FileLists {
                     List<Entry> files =
                             reader.listPartFiles(list, baseUri).stream().skip(1).toList();
                     addEntryBytes(manifestBytes, files, baseUri);
-                    files.forEach(file -> filesByPath.put(file.path(), file));
+                    for (Entry file : files) {
+                        addFile(filesByPath, file, baseUri);
+                    }
                 });
         Map<String, List<Entry>> filesByOutput =
                 Stream.concat(
@@ -123,6 +126,17 @@ public final class FileLists {
                 manifest.outputs().stream()
                         .flatMap(name -> filesByOutput.getOrDefault(name, List.of()).stream())
                         .toList());
+    }
+
+    private static void addFile(Map<String, Entry> filesByPath, Entry file, String baseUri)
+            throws OutputLimitException {
+        Entry other = filesByPath.put(file.path(), file);
+        if (other != null && !other.withObject(file.object()).equals(file)) {
+            throw new OutputLimitException(
+                    baseUri,
+                    "two different files have path=%s; change their keys, or the extensions of the format and its indexes"
+                            .formatted(file.path()));
+        }
     }
 
     private static void addEntryBytes(AtomicLong manifestBytes, List<Entry> files, String baseUri)

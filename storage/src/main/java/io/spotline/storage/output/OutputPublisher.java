@@ -266,7 +266,7 @@ public final class OutputPublisher {
      * @throws OutputConflictException if the output URI holds something else
      * @throws ObjectNotFoundException if a listed part is absent
      * @throws ObjectChangedException if a listed part has another length
-     * @throws OutputLimitException if the file lists have too many files
+     * @throws OutputLimitException if the file lists have too many files, or two with one path
      * @throws StoreUnavailableException if the outcome is unknown; call again
      */
     public void publishOutput(OutputCommit commit) throws IOException {
