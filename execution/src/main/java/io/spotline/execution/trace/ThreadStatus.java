@@ -33,7 +33,11 @@ final class ThreadStatus {
 
     /** Returns "" if the file cannot be read. */
     static String readFile(int pid, String name) {
-        try (InputStream input = new FileInputStream("/proc/" + pid + "/" + name)) {
+        return readFile("/proc/" + pid + "/" + name);
+    }
+
+    private static String readFile(String path) {
+        try (InputStream input = new FileInputStream(path)) {
             return new String(input.readAllBytes(), ISO_8859_1);
         } catch (IOException _) {
             return "";
@@ -47,6 +51,12 @@ final class ThreadStatus {
                 ? "0"
                 : text.substring(lineIndex + name.length() + 2, text.indexOf('\n', lineIndex + 1))
                         .strip();
+    }
+
+    /** Returns whether the calling thread has {@code capability} in its effective set. */
+    static boolean hasOwnCapability(int capability) {
+        String mask = findField(readFile("/proc/thread-self/status"), "CapEff");
+        return (Long.parseUnsignedLong(mask, 16) >>> capability & 1) != 0;
     }
 
     /** Is true also if the thread no longer exists. */

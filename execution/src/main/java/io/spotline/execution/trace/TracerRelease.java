@@ -9,13 +9,14 @@ import java.util.Set;
 
 /**
  * Detaches from a command without a filter before it does what a tracee cannot: using ptrace, as a
- * debugger or a leak sanitizer does, or gaining privileges.
+ * debugger or a leak sanitizer does, or gaining privileges under a tracer without CAP_SYS_PTRACE.
  */
 final class TracerRelease {
     private static final int SYS_CLONE = 56;
     private static final int SYS_PTRACE = 101;
     private static final int CLONE_UNTRACED = 0x800000;
     private static final int SET_ID_BITS = 06000;
+    private static final int CAP_SYS_PTRACE = 19;
 
     private final Ptrace ptrace;
     private final Tracees tracees;
@@ -48,7 +49,7 @@ final class TracerRelease {
             }
         } else if (call.getNumber() == SYS_CLONE && (call.getArgument(0) & CLONE_UNTRACED) != 0) {
             processIds.add(tracees.getProcessId(pid));
-        } else if (!executesPrivilegedProgram(pid, call)) {
+        } else if (!wouldLosePrivileges(pid, call)) {
             return;
         }
         hasStarted = true;
@@ -80,8 +81,10 @@ final class TracerRelease {
         }
     }
 
-    private boolean executesPrivilegedProgram(int pid, Registers call) {
-        if (Syscall.getSyscall(call.getNumber()).operation() != Syscall.Operation.EXECUTE) {
+    private boolean wouldLosePrivileges(int pid, Registers call) {
+        // The tracing thread keeps the capabilities with which it has attached.
+        if (Syscall.getSyscall(call.getNumber()).operation() != Syscall.Operation.EXECUTE
+                || ThreadStatus.hasOwnCapability(CAP_SYS_PTRACE)) {
             return false;
         }
         try {

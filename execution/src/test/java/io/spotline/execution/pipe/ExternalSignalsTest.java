@@ -2,6 +2,7 @@ package io.spotline.execution.pipe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.spotline.api.Command;
 import io.spotline.api.Job;
@@ -172,6 +173,20 @@ class ExternalSignalsTest {
                         "perl -e 'syscall(101, 2, 0, 0, 0)'; tool handler", "os.kill(pid, 15)");
 
         checkRejection(createPipeJob(command.withoutTracing()), 15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9, 15})
+    void rejectsOutputAfterASetuidProgramIfTheWorkerHasCapSysPtrace(int signal) throws Exception {
+        // Bit 19 is the highest of the fifth hexadecimal digit from the right.
+        assumeThat(Files.readString(Path.of("/proc/self/status")))
+                .containsPattern("CapEff:\t.{11}[89a-f]");
+        Command command =
+                createCommand(
+                        "cp /bin/true .; chmod u+s true; ./true; tool handler | sort",
+                        "os.kill(pid, %d)".formatted(signal));
+
+        checkRejection(createPipeJob(command.withoutTracing()), signal);
     }
 
     @Test

@@ -1,16 +1,22 @@
 package io.spotline.execution.trace;
 
 import static io.spotline.testsupport.Conditions.waitUntil;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.spotline.execution.external.DependencyDigester;
+import io.spotline.execution.process.Libc;
 import io.spotline.execution.process.ProcessTracer;
 import io.spotline.execution.trace.TracedScripts.Result;
 import io.spotline.execution.trace.TracedScripts.Trace;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,6 +31,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(60)
 @EnabledOnOs(architectures = "amd64")
 class TracerTest {
+    private static final int SYS_CAPGET = 125;
+    private static final int SYS_CAPSET = 126;
+    private static final int CAPABILITY_VERSION = 0x20080522;
+    private static final int CAP_SYS_PTRACE = 19;
+
     private TracedScripts scripts;
 
     @BeforeEach
@@ -70,8 +81,6 @@ class TracerTest {
                 "unshare --map-root-user --pid --fork perl -e '$pid = fork or sleep 60, exit; select(undef, undef, undef, 0.2); print syscall(101, 0x4206, $pid, 0, 0)'; true",
                 // As in a leak sanitizer, a child with CLONE_UNTRACED attaches to its parent.
                 "perl -e '$pid = $$; syscall(157, 0x59616d61, -1); if (syscall(56, 0x800011, 0, 0, 0, 0)) { wait } else { print syscall(101, 0x4206, $pid + 0, 0, 0) }'",
-                "cp /bin/grep .; chmod u+s grep; ./grep -E 'TracerPid|NoNewPrivs|Seccomp' /proc/self/status",
-                "cp /bin/sh .; chmod u+s sh; printf '#!./sh\\ngrep TracerPid /proc/$$/status' >script; chmod +x script; ./script",
                 "perl -e '$parameters = \"\\0\" x 120; print syscall(425, 1, $parameters) < 0'"
             })
     void signalTracerDoesNotObstruct(String script) throws Exception {
@@ -80,6 +89,61 @@ class TracerTest {
 
         assertThat(result.output()).isEqualTo(scripts.runUntraced(script).output());
         assertThat(result.exit().status()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp /bin/grep .; chmod u+s grep; ./grep -E 'TracerPid|NoNewPrivs|Seccomp' /proc/self/status",
+                "cp /bin/sh .; chmod u+s sh; printf '#!./sh\\ngrep TracerPid /proc/$$/status' >script; chmod +x script; ./script"
+            })
+    void unprivilegedSignalTracerDetachesForASetuidProgram(String script) throws Exception {
+        Result result = scripts.traceScript(script, _ -> createUnprivilegedTracer()).result();
+
+        assertThat(result.output()).isEqualTo(scripts.runUntraced(script).output());
+        assertThat(result.exit().status()).isZero();
+    }
+
+    /** Root would keep its privileges under any tracer, so another user runs the program. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp /bin/grep .; chmod u+s grep; $AS_NOBODY ./grep -E \"$FIELDS\" /proc/self/status",
+                "cp /bin/bash .; chmod u+s bash; printf '#!./bash -p\\ngrep -E \"$FIELDS\" /proc/$$/status' >script; chmod +x script; $AS_NOBODY ./script"
+            })
+    void setuidProgramGainsItsPrivileges(String commands) throws Exception {
+        // setpriv keeps root's capabilities until it has executed env.
+        scripts.variables.put(
+                "AS_NOBODY", "setpriv --reuid 65534 --regid 65534 --clear-groups env");
+        scripts.variables.put("FIELDS", "^(Uid|Gid|Cap|NoNewPrivs|Seccomp)");
+        String script = "chmod 755 .; " + commands;
+        String expectedOutput = scripts.runUntraced(script).output();
+        assumeThat(expectedOutput).as("needs root").contains("Uid:\t65534\t0\t");
+
+        for (ProcessTracer tracer :
+                List.of(CommandObserver.createSignalTracer(null), createUnprivilegedTracer())) {
+            Result result = scripts.traceScript(script, _ -> tracer).result();
+
+            assertThat(result.output()).isEqualTo(expectedOutput);
+            assertThat(result.exit().status()).isZero();
+        }
+    }
+
+    /** Returns a signal tracer whose thread removes CAP_SYS_PTRACE from its effective set. */
+    private static ProcessTracer createUnprivilegedTracer() {
+        return new AdaptedTracer(
+                CommandObserver.createSignalTracer(null),
+                _ -> {
+                    try (Arena arena = Arena.ofConfined()) {
+                        long header = arena.allocateFrom(JAVA_INT, CAPABILITY_VERSION, 0).address();
+                        MemorySegment sets = arena.allocate(JAVA_INT, 6);
+                        assertThat(Libc.SYSCALL.callFunction(SYS_CAPGET, header, sets.address()))
+                                .isZero();
+                        sets.set(JAVA_INT, 0, sets.get(JAVA_INT, 0) & ~(1 << CAP_SYS_PTRACE));
+                        assertThat(Libc.SYSCALL.callFunction(SYS_CAPSET, header, sets.address()))
+                                .isZero();
+                    }
+                });
     }
 
     /** strace first tests ptrace on a child of its own. */
@@ -128,19 +192,27 @@ class TracerTest {
     @Test
     void commandRunsUntracedIfPtraceIsRefused() throws Exception {
         Trace trace =
-                scripts.traceScript("grep TracerPid /proc/self/status; exit 3", RefusedTracer::new);
+                scripts.traceScript(
+                        "grep TracerPid /proc/self/status; exit 3",
+                        tracer -> new AdaptedTracer(tracer, TracerTest::seizeProcess));
 
         assertThat(trace.result().output()).isEqualTo("TracerPid:\t0\n");
         assertThat(trace.result().exit().status()).isEqualTo(3);
         assertThat(trace.dependencies().getUnprovenReason()).contains("could not be traced");
     }
 
-    private record RefusedTracer(ProcessTracer tracer) implements ProcessTracer {
+    private static void seizeProcess(int pid) {
+        Ptrace ptrace = new Ptrace();
+        assertThat(ptrace.seizeProcess(pid)).isZero();
+        assertThatNoException().isThrownBy(() -> ptrace.waitForStop(pid));
+    }
+
+    /** Passes the pid to {@code prepareAttachment} in the thread that then attaches. */
+    private record AdaptedTracer(ProcessTracer tracer, IntConsumer prepareAttachment)
+            implements ProcessTracer {
         @Override
         public boolean attachProcess(int pid) {
-            Ptrace ptrace = new Ptrace();
-            assertThat(ptrace.seizeProcess(pid)).isZero();
-            assertThatNoException().isThrownBy(() -> ptrace.waitForStop(pid));
+            prepareAttachment.accept(pid);
             return tracer.attachProcess(pid);
         }
 
