@@ -17,7 +17,7 @@ Every group but the coordinators' and the branches' had introduced regressions, 
 ## Fixes left to try
 
 - **Exclusion after revocations.** The evidence of a successful run stays on its worker. Send its files' sizes through the leader, so that a new worker notices a truncated reference.
-- **Signals after setuid.** A root worker probably need not stop observing there.
+- **`readTsv` of `COPY`'s `.`.** Its parts look like those of `writeText`, where `.` can mean null, so the manifest must mark them. Quoting the period instead would make `readTsv` refuse it, but change what `cut` and `bedtools` read.
 - **A replaced view that gains a column.** Bind `*` when the reading view is created.
 - **`generate_series`.** It now gives `INTEGER`, as PostgreSQL does, so `n * 7919` over 300,000 rows overflows where 0.5.0 succeeded. Computing an expression's intermediate integers in 64 bits would accept most such queries.
 - **A blocked input volume on one worker.** The query is now planned elsewhere, but a stage's first task gets a duplicate only after 120 s.
@@ -25,7 +25,7 @@ Every group but the coordinators' and the branches' had introduced regressions, 
 ## Leads, from reading unless stated
 
 - `CapacityCheck` fails a job on small workers even if its heavy commands are all cached. That is confirmed, and right: only a worker that could run a command may confirm its hits or spot-check them, so the job would otherwise wait 30 minutes and then fail with the same message (`CachedBranchesTest.failsWithTheRemedyIfNoWorkerCouldRunACachedCommand`).
-- `FileLists.expandLists` keeps one of two files with the same path. `readCsv` depends on `allowBadRecords`, which is only partly in its identity.
+- `readCsv` depends on `allowBadRecords`, which is only partly in its identity. That is not confirmed: the format uses it only to choose its splits, which changes the plan digest (`StageEditTest.allowingBadRecordsChangesThePlanDigestOfReadCsv`), and the scheduler compares the job's count of rejected records with its current limit.
 - A `define` that takes its whole worker down is planned again without limit.
 - `sys.path.insert(0, dirname(__file__))` on a shared volume may import the client's live files. Python's `read_parquet(Path("run[1]/a.parquet"))` takes the path for a glob.
 - An unhealthy worker can confirm a dependency. Three losses of one machine during a check discarded a scatter's hits (seen once).

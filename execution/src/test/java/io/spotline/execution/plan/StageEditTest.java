@@ -94,6 +94,18 @@ class StageEditTest {
                                 .toList());
     }
 
+    /** With bad records allowed, a CSV file has other splits. */
+    @Test
+    void allowingBadRecordsChangesThePlanDigestOfReadCsv() throws Exception {
+        String members = "record Row(String name) {}";
+        String definition =
+                "EDIT pipeline.readCsv(\"/rows.csv\", Row.class, CsvOptions.DEFAULT).writeText(\"out\", Row::name);";
+
+        assertThat(identifyStages(members, definition, "pipeline.allowBadRecords(1, \"bad\");"))
+                .extracting(StageIdentity::getPlanDigest)
+                .doesNotContain(identifyStages(members, definition, "").getFirst().getPlanDigest());
+    }
+
     /** Without EDIT in a row, the resource and the library differ. */
     @ParameterizedTest
     @CsvSource(
