@@ -84,8 +84,8 @@ MUTANTS = {
     ),
     "output_visibility": Mutant(
         "JobPublisher",
-        "publisher.publishOutput(",
-        "if (Math.random() < 0.5) publisher.publishOutput(",
+        "jobPublisher.publishOutput(",
+        "if (Math.random() < 0.5) jobPublisher.publishOutput(",
         "coordinator_pause",
     ),
     "commit_protocol": Mutant(
