@@ -45,6 +45,9 @@ With 200 files of 3 MB, once each:
 | Three shards | 1,256 and 1,447 MB, now 4 and 1 MB | 37.1 and 13.5, now 15.2 and 4.5 |
 | A directory output | 1,843 and 1,223 MB, now 3 and 1 MB | 23.5 and 7.5, now 15.7 and 4.2 |
 
+At the real counts (1,600 samples, 601,600 gathered partitions, two workers, once each at load averages over 110), the unchanged night's commit took 81 s before and 3.7 s after, and the first night's 14 s and 2.8 s.
+The cohort started 44 s after the submission began, of which the submission took 34 s. Before, those were 24 s and 22 s. Other changes lie between the two runs, and the difference was not examined.
+
 800 processes with a scratch file each left 800 records in the cache, and now 100, one per branch. Their check took 1.2 s, and now 0.2 s.
 
 ## Rejected
