@@ -308,3 +308,7 @@ A second reader (a model), who wrote none of the changes, compared each test tha
 | `CachedBranchesTest`, `PackedBranchesTest` | 100 further seeds; the refusal must name the full size. | Stricter. |
 | `TaskLogWriterTest`, `InventoriesTest`, `VerifiedVersionsTest`, `ObjectStoreContract`, `AssembledFilesContract`, `InvariantCheckerTest`, `SequentialFiles`, `ScriptedCluster` | New arguments, fields or method names | As strict. |
 | `BranchDefinitionTest`, `ControlConnectionTest`, `RandomSchedule`, `RandomScheduleTest`, `WorkerFaultsTest` | Setup is extracted for new tests. | As strict: the same seeds, workloads and limits. |
+| `TracerTest` | The two setuid scripts run under a tracer without `CAP_SYS_PTRACE`. | As strict: their text and assertions are unchanged. A new test compares the privileges under both tracers, but only as root. |
+| `ObjectStoreContract.skipsNoDirectoryForTheNameOfAMarkerOrTemporaryFile`, `PartitionDirectoriesTest` | `type=x~` is refused instead of read, and `type=~` is read. | As strict: the old assertion required the bug, and no directory is skipped silently. |
+| `BatchFunctionIT.reusesTheStageUntilAModuleOrAFileOfOneBatchChanges` | Restores a data file's time with its content. | Slightly weaker, and justified: that time is now a dependency. The file's first edit changes both, so it no longer shows that the content is compared. |
+| `mutants.py`, `decision_log.py` | Follow a renamed variable and the packed completion record | As strict. |
