@@ -14,6 +14,7 @@ So it has at most about a quarter of the loop, and no backlog can form.
 | Measured on an overloaded machine, one run each | Before | After |
 | --- | --- | --- |
 | From the loss until the readers have ended, 17,920 producers and 2 shuffles | 37 s | 18 s |
+| The same with 25,600 producers and 7 shuffles | The other worker stops | 212 s, with 229,000 rebuilds |
 
 **Options.** Examining only the updated rows would be linear. But a slice's source also depends on relays, on the health of peers and on how many other slices lack a relay, so each of those would need its own index.
 
