@@ -87,3 +87,5 @@ The full size meets its targets of 3.2 h and 0.32, on the assumed network `datac
     bin/spotline simulate-sweep --job-report benchmarks/fleet/weighted-nightly-484-profile.json --workers 800 --cores 1 \
       --data-scale 1.653 --store-bandwidth 249.6 --time-scale 26 --network overlay --copy-cpu 30 --fetch-cpu 27 \
       --cold-start 3s --connection-cpu 20ms --election-delay 1s --burst-jitter-s 1000 --traces crash --seeds 10 --first-seed 41801
+
+The designs of release 0.6.0, and what they leave, are in [where the time goes](where-the-time-goes.md#what-stands-in-the-way-of-a-third-on-one-core-machines).

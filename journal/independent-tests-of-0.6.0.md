@@ -16,11 +16,9 @@ Every group but the coordinators' and the branches' had introduced regressions, 
 
 ## Fixes left to try
 
-- **Exclusion after revocations.** The evidence of a successful run stays on its worker. Send its files' sizes through the leader, so that a new worker notices a truncated reference.
-- **`readTsv` of `COPY`'s `.`.** Its parts look like those of `writeText`, where `.` can mean null, so the manifest must mark them. Quoting the period instead would make `readTsv` refuse it, but change what `cut` and `bedtools` read.
-- **A replaced view that gains a column.** Bind `*` when the reading view is created.
-- **`generate_series`.** It now gives `INTEGER`, as PostgreSQL does, so `n * 7919` over 300,000 rows overflows where 0.5.0 succeeded. Computing an expression's intermediate integers in 64 bits would accept most such queries.
-- **A blocked input volume on one worker.** The query is now planned elsewhere, but a stage's first task gets a duplicate only after 120 s.
+- **Exclusion after the loss of the leader and of all controls.** The sizes of a control's files reach new workers through the leader, but are not replicated.
+- **`readTsv` of a part of `COPY`** reads `.` as null. The manifest could mark such parts.
+- **`generate_series`** gives `INTEGER`, as PostgreSQL does, so a product that is not a dividend of `%` overflows where 0.5.0 succeeded.
 
 ## Leads, from reading unless stated
 

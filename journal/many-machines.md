@@ -166,9 +166,13 @@ Release 0.5.0 spent about 87 CPU-seconds per GB that one of 400 workers received
 so neither shows the packets and connections behind that. The fixes since then have also added reads, whose cost is unmeasured at this size.
 So this needs one `crash` night on 400 workers, with a profile of a few workers and the packets of a few others. It is the reference for the changes that follow.
 
+Commit c0b59a52, measured and time-scaled, seed 70101: 113 core-hours. The night took 448 s and copied 326 GB, as release 0.5.0 did, so the fixes cost it nothing visible.
+The Java profiler recorded no worker, for a cause that was not found. The kernel's profile and the packets gave [the price of a packet](packets.md).
+
 ## 12. What does the tunnel cost a busy core per packet, per byte and per connection?
 
 The transport's design depends on which of them dominates, and on whether socket options change that. Loopback has no tunnel. Eight one-core machines without the product answer it.
+Two such runs took 2 core-hours: [a packet costs 0.3 to 0.4 ms](packets.md), almost whatever its size.
 
 ## 13. Do the probes of links and disks find real degraded machines, and a real split?
 
@@ -182,10 +186,42 @@ Only the four slow links were quarantined, 20 to 44 s after their cap began.
 
 Their gains are counted or simulated, and no local run has the tunnel's price for a packet. The target names 400 workers and an unused seed, and the bill needs this build's baseline.
 
+Commit 5d4e84c7, measured and time-scaled, one run each, seed 70219: 139 core-hours. It took 281 s without faults, and **389 s for a bill of 0.360** under `crash`, with the digest of question 11.
+[The table](where-the-time-goes.md#release-060-on-400-workers-5d4e84c7) has the causes, and says how much of the gain is faster machines.
+
 ## 15. Is the bill of 48 × 8 under 0.32 on three nights?
 
 That shape shares a link among 8 slots and reads without stripes, so question 14 does not answer it. One machine has 32 cores. This needs a baseline, and three `crash` nights with unused seeds.
 
+Commit 1856fa87, measured and time-scaled, with 96 million pairs: 259 core-hours together with question 16. All four outputs had one digest.
+
+| Night | Changes of leader, at the bursts | Wall time | ÷ ideal | Bill | Copied |
+| --- | --- | --- | --- | --- | --- |
+| No faults | | 256 s | 1.14 | | 1 GB |
+| `crash`, 70331 | 157, 296 s | 312 s | 1.39 | 0.3147 | 235 GB |
+| `crash`, 70332 | 159, 310 s | 323 s | 1.44 | **0.3206** | 291 GB |
+| `crash`, 70333 | 102, 265 s | 307 s | 1.37 | 0.3160 | 235 GB |
+
+All three are under a third, and one misses 0.32. Its second burst came during the last upload, which then took 33 s instead of about 20.
+The first two nights met that burst in their last 20 s, which spared them most of its rebuilds. Question 4 had 0.3334, with another seed, other machines and `--peer-timeout=10s`, so the gain is uncertain.
+The simulator predicts a change of 0.001 to 0.006 from the protection alone.
+
 ## 16. What do the degraded fleet, the split and an unchanged night of samples take in the end?
 
 Question 13 had no healthy run, and the rules have changed since. An unchanged night's checks grew with the number of machines, whose variables differ. So all three repeat the runs of release 0.5.0 on 200 workers.
+
+Commit 1856fa87, measured, one run each, with default timeouts, four cores per coordinator, and 125 MB/s for checkpoints and caches. Each pair had equal outputs.
+
+| Job | Reference | With the fault or the cache | Ratio | 0.5.0 | Target |
+| --- | --- | --- | --- | --- | --- |
+| Weighted pipeline, twelve degraded workers | 266.1 s | 268.9 s | 1.01 | 1.19 | 1.08 |
+| SQL, a split from about 8 s | 33.5 s | 48.8 s | 1.46 | 4.7 | 2.5 |
+| 1,600 samples, the unchanged night | 170.5 s | 47.6 s | 0.28 | 1.02 | |
+
+- Each second run had warmer workers, which favors these ratios. Against question 13's 30.5 s, the split's is 1.6.
+- The four slow links were quarantined 9, 18, 27 and 38 s after the submission, and never admitted again. No other worker was. The lossy links and slow disks caused no verdict and no visible delay.
+  The disks' writes may have stayed in the page cache, so this shows little about a stalled disk.
+- The split set aside exactly the other 100 workers, about 8 s after it began.
+- The unchanged night's last stage ended at 18 s, and its cohort started at about 13 s. The rest waited for the copies, for which the cap needs 46 s. No run had an uncapped cache.
+- The first night ended 6 s after its cohort began, and 2 s after its last stage. Release 0.5.0 needed 26 s after the last branch, and 11 s to commit.
+- The client took 28 s longer than the first job, and 11 s longer than the second, for the submission and the reports.

@@ -228,3 +228,93 @@ The slowest of three `crash` nights took 378 s, and the target is 353 s. Measure
 
 The machines are without a task for 3% of the time, or 11 s, and most stages end within a second of their 90%. **So removing every tail would not reach the target.**
 Absent machines cost 26 s, which no engine can remove. Sending, steal and other CPU time take 68 s, and compilation 19 s; [less protection](bill-under-crash.md#what-stands-in-the-way) would save only about 5 s of those.
+
+## Release 0.6.0 on 400 workers (5d4e84c7)
+
+Measured and time-scaled, with 100 million pairs and default timeouts. Each night ran once, and the first on other machines.
+
+| Night | Wall time | Limit | ÷ limit | ÷ ideal time | Bill | Copied | A worker received |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `crash`, before the work on speed (c0b59a52) | 448 s | 268 s, that of 0.5.0 | 1.67 | | about 0.38 | 326 GB | 1.35 GB in 69,700 packets |
+| No faults | 281 s | 226 s | 1.24 | 1.18 | | 56 GB | 0.46 GB in 18,300 packets; 24,600 with 0.5.0 |
+| `crash`, seed 70219 | 389 s | 254 s | 1.53 | 1.63 | **0.360** | 293 GB | 1.22 GB in 49,700 packets |
+
+The limit has 215 s of task threads, 7 s of input, 4 s of shuffle, and under `crash` 28 s of absent machines.
+**Much of the 59 s is faster machines:** the speed probe took 16% less time than on the first fleet, and the task threads without faults 5% less than for 0.5.0. The builds did not alternate.
+What is certain is a fifth fewer packets per byte. The ratio to the limit has fallen from 1.68 for 0.5.0, and the bill from 0.384; an earlier build had also reached 0.360, with `--peer-timeout=10s`.
+
+Before the work on speed, the longest stages:
+
+| Stage | Start | Half | 90% | Last | tasks | sending | JVM | other CPU | disk | steal | input | store | no task | absent | The last tenth |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 0 | 13.6 | 15.0 | 16.2 | 15 | 12 | 17 | 6 | 0 | 3 | 38 | 1 | 6 | 1 | queued 41; the last: queued |
+| 8 | 79 | 38.8 | 39.8 | 40.6 | 72 | 8 | 3 | 6 | 0 | 5 | 1 | 0 | 3 | 1 | fault 41; the last: fault |
+| 12 | 119 | 83.8 | 86.9 | 88.5 | 38 | 12 | 6 | 8 | 0 | 5 | 6 | 0 | 9 | 14 | fault 22, input 12, shared core 5; the last: fault |
+| 13 | 208 | 69.7 | 70.9 | 72.1 | 53 | 9 | 5 | 8 | 0 | 6 | 1 | 0 | 1 | 16 | fault 31, more work 6, shared core 4; the last: fault |
+| 26 | 305 | 30.5 | 31.0 | 32.1 | 77 | 5 | 2 | 6 | 0 | 5 | 1 | 0 | 3 | 1 | fault 19, shared core 14, merge or upload 6; the last: merge or upload |
+| 58 | 428 | 17.5 | 19.2 | 19.6 | 60 | 5 | 3 | 5 | 0 | 4 | 1 | 9 | 13 | 0 | merge or upload 22, fault 6; the last: fault |
+| Job | 0 |  |  | 448.1 | 57 | 9 | 5 | 7 | 0 | 5 | 4 | 1 | 7 | 6 |  |
+
+After it:
+
+| Stage | Start | Half | 90% | Last | tasks | sending | JVM | other CPU | disk | steal | input | store | no task | absent | The last tenth |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 0 | 12.6 | 14.0 | 15.0 | 12 | 10 | 16 | 6 | 0 | 3 | 45 | 1 | 6 | 1 | queued 38, fault 2; the last: queued |
+| 4 | 15 | 19.0 | 19.3 | 20.2 | 71 | 8 | 6 | 5 | 0 | 4 | 2 | 0 | 3 | 1 | more work 21, queued 9, shared core 8; the last: shared core |
+| 5 | 35 | 18.2 | 18.6 | 20.0 | 66 | 10 | 4 | 6 | 0 | 5 | 2 | 0 | 5 | 1 | fault 18, shared core 10, more work 5; the last: fault |
+| 7 | 55 | 16.2 | 16.5 | 17.3 | 75 | 7 | 2 | 5 | 0 | 4 | 1 | 0 | 3 | 1 | fault 17, more work 14, queued 5; the last: fault |
+| 8 | 73 | 33.1 | 33.4 | 33.9 | 77 | 7 | 2 | 5 | 0 | 4 | 1 | 0 | 2 | 1 | fault 15, shared core 14, queued 5; the last: slower machine |
+| 12 | 107 | 70.6 | 71.5 | 72.9 | 48 | 11 | 6 | 8 | 0 | 5 | 3 | 0 | 1 | 16 | fault 36, shared core 4, more work 1; the last: fault |
+| 13 | 179 | 20.8 | 33.1 | 33.7 | 75 | 7 | 3 | 6 | 0 | 5 | 1 | 0 | 2 | 1 | more work 23, input 7, shared core 5; the last: more work |
+| 14 | 179 | 1.5 | 7.7 | 11.2 | 66 | 9 | 6 | 6 | 0 | 5 | 2 | 1 | 5 | 1 | queued 40, fault 1; the last: fault |
+| 16 | 192 | 19.9 | 20.2 | 22.5 | 77 | 7 | 2 | 6 | 0 | 5 | 1 | 0 | 2 | 1 | more work 23, shared core 6, queued 5; the last: shared core |
+| 82 | 213 | 3.2 | 4.4 | 8.0 | 47 | 15 | 8 | 8 | 0 | 7 | 3 | 0 | 10 | 2 | fault 19, shared core 14, input 2; the last: slower machine |
+| 20 | 219 | 13.9 | 14.0 | 14.4 | 74 | 7 | 3 | 6 | 0 | 5 | 2 | 0 | 2 | 2 | more work 22, queued 7, input 7; the last: queued |
+| 59 | 219 | 162.8 | 162.9 | 164.1 | 61 | 7 | 4 | 6 | 0 | 4 | 2 | 1 | 7 | 8 | fault 28, more work 7, queued 5; the last: fault |
+| 26 | 233 | 28.1 | 38.3 | 39.5 | 60 | 7 | 2 | 7 | 0 | 4 | 1 | 0 | 4 | 13 | fault 40, merge or upload 1; the last: fault |
+| 38 | 277 | 21.2 | 22.0 | 24.0 | 51 | 8 | 9 | 7 | 0 | 5 | 1 | 0 | 4 | 16 | fault 32, shared core 3, input 2; the last: more work |
+| 39 | 301 | 14.1 | 14.3 | 15.1 | 71 | 6 | 4 | 6 | 0 | 4 | 1 | 0 | 6 | 2 | more work 15, merge or upload 11, queued 7; the last: slower machine |
+| 46 | 318 | 14.6 | 16.4 | 17.0 | 67 | 8 | 5 | 6 | 0 | 4 | 6 | 0 | 3 | 1 | fault 40, merge or upload 1; the last: fault |
+| 77 | 331 | 3.6 | 5.2 | 13.7 | 44 | 12 | 7 | 7 | 0 | 5 | 14 | 1 | 9 | 1 | merge or upload 20, input 9, queued 5; the last: merge or upload |
+| 47 | 336 | 13.4 | 13.5 | 13.9 | 74 | 5 | 3 | 6 | 0 | 4 | 1 | 0 | 5 | 1 | more work 16, queued 10, shared core 7; the last: more work |
+| 55 | 351 | 13.7 | 13.9 | 14.5 | 73 | 5 | 3 | 6 | 0 | 4 | 3 | 0 | 5 | 1 | more work 22, queued 7, input 6; the last: more work |
+| 58 | 367 | 17.4 | 19.4 | 20.2 | 55 | 5 | 3 | 5 | 0 | 4 | 1 | 11 | 16 | 0 | merge or upload 17, fault 11; the last: fault |
+| Job | 0 |  |  | 388.7 | 59 | 8 | 5 | 6 | 0 | 5 | 4 | 1 | 6 | 7 |  |
+
+The slowest of three nights on 48 × 8 (1856fa87), its longest stages:
+
+| Stage | Start | Half | 90% | Last | tasks | sending | JVM | other CPU | disk | steal | input | store | no task | absent | The last tenth |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 0 | 13.5 | 13.9 | 14.5 | 8 | 3 | 3 | 4 | 0 | 3 | 72 | 1 | 3 | 3 | queued 6; the last: queued |
+| 8 | 62 | 32.5 | 34.6 | 34.9 | 79 | 4 | 1 | 2 | 0 | 2 | 1 | 1 | 7 | 3 | more work 4, input 2; the last: more work |
+| 12 | 96 | 31.7 | 31.9 | 32.0 | 82 | 4 | 2 | 2 | 0 | 2 | 4 | 1 | 2 | 2 | more work 6; the last: more work |
+| 13 | 128 | 58.3 | 59.8 | 67.2 | 63 | 5 | 2 | 3 | 0 | 2 | 1 | 1 | 1 | 21 | more work 2, queued 2, fault 1; the last: merge or upload |
+| 26 | 202 | 23.9 | 24.0 | 24.0 | 92 | 2 | 1 | 1 | 0 | 1 | 1 | 0 | 1 | 1 | merge or upload 6; the last: merge or upload |
+| 58 | 290 | 19.4 | 32.9 | 33.1 | 32 | 1 | 0 | 1 | 0 | 1 | 3 | 32 | 28 | 1 | fault 5, merge or upload 1; the last: fault |
+| Job | 0 |  |  | 323.2 | 71 | 3 | 1 | 2 | 0 | 2 | 5 | 4 | 6 | 5 |  |
+
+### Each change by itself
+
+| Change | Gain | Kind |
+| --- | --- | --- |
+| [Receive windows, larger requests, fewer heartbeats](packets.md) | 21% fewer packets per byte under `crash`; 5 to 11 s | Counted; computed |
+| [No repair of codes that only a rebuild reads](useful-protection.md) | 2 s, and 5% of the copies | Simulated |
+| [Staggered first reads](input-phase.md) | The first stage ends at 15.0 s instead of 16.2 s | Measured; the baseline gains too |
+| [Deferral after a change of leader](bugs/new-leader-releases-deferred-stages.md) | About 14 s on the nights that had that bug | Simulated |
+| [Undivided short tasks](short-tasks.md) | At most 4 s | Bounded by traces |
+
+### What stands in the way of a third on one-core machines
+
+The bill is the price of about 0.28 times the overhead of 1.29. A third needs 27 billed seconds less per worker. Beyond the run without faults, `crash` adds these:
+
+| Seconds | Cause | Why it stays |
+| --- | --- | --- |
+| 48 | Sending, steal and other CPU time: 73 s instead of 25 s | 31,000 further packets at 0.3 to 0.4 ms, and 0.76 GB. 145 GB are shards against bursts, and every design that sent less lost as much in rebuilds. |
+| 14 | Repeated and cold tasks | 687 revocations |
+| 11 | Starts, compilation and collection | Time scaling makes this 26 times too large, and [ten variants](cold-workers.md) gained 1% at most. |
+| About 8 | Idle machines | Tails after single losses, which mostly end on new JVMs |
+
+Eight-core workers copy as much per core, but spend 8% of their time on sending, steal, other CPU time and JVMs, against 24% here, and their bill is under a third.
+Untried: starting narrow readers before their barrier (about 6 s, in the baseline too), and an order of decodings after a burst that does not postpone protection (up to 10 s per burst).
+
+At full size, 30 simulated nights with the seeds 72001 to 72030 have a p95 of 2.68 h and 0.295, and copy 144 TB (1856fa87). Release 0.5.0 had 2.68 h, 0.296 and 166 TB.
