@@ -74,9 +74,10 @@ final class DepartedWorkers {
         if (departure.workerId() != worker.id) {
             return verdict == null ? null : verdict.withMinEnd(nowMicros);
         }
-        worker.quarantineCount = departure.quarantineCount();
-        worker.quarantineEndMicros = departure.quarantineEndMicros();
-        worker.hasFailedProbe = departure.hasFailedProbe();
+        worker.restoreHealthHistory(
+                departure.quarantineCount(),
+                departure.quarantineEndMicros(),
+                departure.hasFailedProbe());
         for (JobRun job : jobs) {
             WorkerFailures failures = departure.failuresByJobId().get(job.id);
             if (failures != null) {

@@ -511,9 +511,9 @@ public final class HealthMonitor implements JobListener {
     private long countQuarantine(WorkerState worker, long baseMicros) {
         if (worker.isHealthy()
                 && outbox.getNowMicros() - worker.quarantineEndMicros >= DOUBLING_RESET_MICROS) {
-            worker.quarantineCount = 0;
+            worker.resetQuarantineCount();
         }
-        return computeEnd(baseMicros, worker.quarantineCount++);
+        return computeEnd(baseMicros, worker.getAndIncrementQuarantineCount());
     }
 
     private void applyVerdict(WorkerState worker, Verdict verdict, Listener listener) {
@@ -560,7 +560,7 @@ public final class HealthMonitor implements JobListener {
     private void endQuarantine(WorkerState worker, Listener listener) {
         verdictsByWorker.remove(worker);
         readmissions.removeWorker(worker);
-        worker.quarantineEndMicros = outbox.getNowMicros();
+        worker.recordQuarantineEnd(outbox.getNowMicros());
         worker.suspicionEndMicros = computeEnd(STRAGGLER_SUSPICION_MICROS, worker.quarantineCount);
         links.removeFailures(worker);
         announceEnd(worker);

@@ -72,14 +72,16 @@ final class Suspects {
     void removeWorker(WorkerState worker) {
         suspicionsByWorker.remove(worker);
         backoffsByWorker.remove(worker);
-        worker.hasFailedProbe |= probesByWorker.remove(worker) != null;
+        if (probesByWorker.remove(worker) != null) {
+            worker.setHasFailedProbe(true);
+        }
     }
 
     /** Call after a split, whose other side may have been their references. */
     void cancelProbes() {
         probesByWorker.clear();
         suspicionsByWorker.clear();
-        fleet.getWorkers().forEach(worker -> worker.hasFailedProbe = false);
+        fleet.getWorkers().forEach(worker -> worker.setHasFailedProbe(false));
     }
 
     /** Starts the probes that are due, and returns the workers that have failed their second. */
@@ -124,7 +126,7 @@ final class Suspects {
         // A worker that is drained for its links may also be too slow to deliver its data.
         if (!(worker.isHealthy() || worker.health == WorkerHealth.BROKEN_LINKS)
                 || isExcused(worker, nowMicros)) {
-            worker.hasFailedProbe = false;
+            worker.setHasFailedProbe(false);
             return false;
         }
         return !probesByWorker.containsKey(worker)
@@ -145,7 +147,7 @@ final class Suspects {
         Outcome outcome = WorkerProber.evaluateProbe(probe);
         String fault = isExcused(worker, nowMicros) ? null : outcome.fault();
         if (fault != null && !worker.hasFailedProbe) {
-            worker.hasFailedProbe = true;
+            worker.setHasFailedProbe(true);
             addSuspect(worker, nowMicros);
             return;
         }
@@ -158,7 +160,7 @@ final class Suspects {
                         && !outcome.isFast()
                         && !outcome.isAsFastAsOthers()
                         && probeCount < MAX_INTERVAL_DOUBLING_COUNT;
-        worker.hasFailedProbe &= needsRetry;
+        worker.setHasFailedProbe(worker.hasFailedProbe && needsRetry);
         if (worker.hasFailedProbe) {
             addSuspect(worker, nowMicros);
         }

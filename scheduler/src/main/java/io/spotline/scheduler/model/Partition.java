@@ -94,6 +94,14 @@ public sealed class Partition permits Piece {
         stage = task.stage;
         index = task.index;
         runId = info.getKey().getRunId();
+        setResult(info);
+    }
+
+    void clearSideOutput() {
+        sideOutput = null;
+    }
+
+    final void setResult(PartitionInfo info) {
         hasResult = true;
         digest = info.getDigest();
         recordCount = info.getRecordCount();

@@ -48,14 +48,7 @@ public final class StageResults {
     /** Fixes the digest and the sizes of {@code partition}, which has no result yet. */
     public void recordResult(Partition partition, PartitionInfo info) {
         withdrawRuns(partition.task);
-        partition.hasResult = true;
-        partition.digest = info.getDigest();
-        partition.recordCount = info.getRecordCount();
-        partition.rawBytes = info.getRawBytes();
-        partition.storedBytes = info.getStoredBytes();
-        partition.computeMicros = info.getComputeMicros();
-        partition.sideOutput =
-                info.hasSideOutput() ? new FileSideOutput(info.getSideOutput()) : null;
+        partition.setResult(info);
         maxTaskMicros = Math.max(maxTaskMicros, info.getComputeMicros());
         addSpilledBytes(info.getSpilledBytes());
         addHeavyBuckets(info.getHeavyBucketsList());
@@ -179,7 +172,7 @@ public final class StageResults {
         addHeavyBuckets(record.getHeavyBucketsList());
         if (record.hasSideOutput()) {
             sideOutput.adoptTotal(record);
-            stage.getLoadedPartitions().forEach(partition -> partition.sideOutput = null);
+            stage.getLoadedPartitions().forEach(Partition::clearSideOutput);
         }
     }
 

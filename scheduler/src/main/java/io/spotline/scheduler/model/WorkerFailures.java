@@ -27,6 +27,16 @@ public final class WorkerFailures {
     public String lastMessage = "";
     public String quarantineReason = "";
 
+    public WorkerFailures() {}
+
+    private WorkerFailures(WorkerFailures original) {
+        attributedFailureCount = original.attributedFailureCount;
+        quarantineCount = original.quarantineCount;
+        backoffEndMicros = original.backoffEndMicros;
+        lastMessage = original.lastMessage;
+        quarantineReason = original.quarantineReason;
+    }
+
     /** Returns whether so many attempts in a row have failed that the job cannot use the worker. */
     public boolean isPersistent() {
         return failureCount >= PERSISTENT_FAILURE_COUNT;
@@ -38,13 +48,7 @@ public final class WorkerFailures {
 
     /** Returns the state of the quarantine, without references to the job. */
     public WorkerFailures copyQuarantine() {
-        WorkerFailures copy = new WorkerFailures();
-        copy.attributedFailureCount = attributedFailureCount;
-        copy.quarantineCount = quarantineCount;
-        copy.backoffEndMicros = backoffEndMicros;
-        copy.lastMessage = lastMessage;
-        copy.quarantineReason = quarantineReason;
-        return copy;
+        return new WorkerFailures(this);
     }
 
     public void extendBackoff(long endMicros) {

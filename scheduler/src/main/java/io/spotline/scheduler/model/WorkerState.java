@@ -242,6 +242,30 @@ public final class WorkerState {
         return hasFailedProbe || nowMicros < suspicionEndMicros;
     }
 
+    public void setHasFailedProbe(boolean hasFailedProbe) {
+        this.hasFailedProbe = hasFailedProbe;
+    }
+
+    public int getAndIncrementQuarantineCount() {
+        return quarantineCount++;
+    }
+
+    public void resetQuarantineCount() {
+        quarantineCount = 0;
+    }
+
+    public void recordQuarantineEnd(long nowMicros) {
+        quarantineEndMicros = nowMicros;
+    }
+
+    /** Takes over the state from before the worker's reconnection. */
+    public void restoreHealthHistory(
+            int quarantineCount, long quarantineEndMicros, boolean hasFailedProbe) {
+        this.quarantineCount = quarantineCount;
+        this.quarantineEndMicros = quarantineEndMicros;
+        this.hasFailedProbe = hasFailedProbe;
+    }
+
     public boolean isHealthy() {
         return health == WorkerHealth.HEALTHY;
     }
