@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BranchesIT {
     private static final JobOptions CACHE_OPTIONS =
@@ -253,8 +254,10 @@ class BranchesIT {
         }
     }
 
-    @Test
-    void excludesNoBranchForATableThatIsTruncatedBeforeTheLossOfAllWorkers() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excludesNoBranchForATableThatIsTruncatedBeforeTheLossOfAllWorkers(boolean losesLeader)
+            throws Exception {
         Path table = Files.writeString(directory.resolve("table"), "first\nsecond\n");
         try (TestCluster cluster = new TestCluster(directory, "truncatedTable")) {
             cluster.holdStage(0);
@@ -268,7 +271,11 @@ class BranchesIT {
                     jobId,
                     "the first branch has completed",
                     job -> job.getBranchCounts().getCompletedCount() == 1);
-            cluster.revokeWorkers();
+            if (losesLeader) {
+                cluster.revokeLeader(TestCluster.listWorkerNames());
+            } else {
+                cluster.revokeWorkers();
+            }
             Files.writeString(table, "first\n");
             cluster.releaseStage(0);
             cluster.startWorkers();

@@ -128,7 +128,7 @@ final class RetainedJob {
             return !sequencesBySlot.containsKey(COMMIT_SLOT);
         }
         return switch (record.getRecordCase()) {
-            case ACCOUNTING, HISTORY, CHECKPOINT_REPAIRED, PUBLICATION_STATE -> true;
+            case ACCOUNTING, HISTORY, CHECKPOINT_REPAIRED, PUBLICATION_STATE, CONTROL_FILES -> true;
             case STORE_COPIES -> needsStoreCopies(record.getStoreCopies().getStageIndex());
             case JOB_ENDED -> acceptsEnd(record);
             case OUTPUT_FOUND -> isCancellable();
@@ -427,6 +427,7 @@ final class RetainedJob {
                             Resumptions.concernsStages(record.getDependencyChanges())
                                     ? 0
                                     : -1 - record.getDependencyChanges().getScatterIndex());
+            case CONTROL_FILES -> new Slot(kind, record.getControlFiles().getStageIndex());
             case STORE_COPIES -> new Slot(kind, record.getStoreCopies().getStageIndex());
             case CHECKPOINT_RELEASED ->
                     new Slot(kind, record.getCheckpointReleased().getStageIndex());

@@ -115,6 +115,7 @@ final class RecordApplier {
             }
             case BRANCH_FAILED ->
                     components.progress.exclusions.applyFailure(job, record.getBranchFailed());
+            case CONTROL_FILES -> job.branches.addControlFiles(record.getControlFiles());
             case COMMIT_DECIDED -> components.progress.applyCommit(job);
             case JOB_ENDED -> endJob(job);
             case DEPENDENCY_CHANGES ->

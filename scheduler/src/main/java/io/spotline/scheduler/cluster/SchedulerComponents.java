@@ -216,6 +216,7 @@ final class SchedulerComponents {
                 new FailureHandler(
                         fleet,
                         progress,
+                        lineage,
                         divisions,
                         diskArbiter,
                         health,

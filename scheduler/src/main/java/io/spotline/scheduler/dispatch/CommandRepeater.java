@@ -141,7 +141,7 @@ public final class CommandRepeater implements JobListener {
         StageRun stage = partition.stage;
         attempts.removeAttempt(attempt);
         stage.addVerificationMicros(result.getComputeMicros());
-        if (!partition.holders.contains(attempt.worker)) {
+        if (!stage.isSink() && !partition.holders.contains(attempt.worker)) {
             outbox.getMessage(attempt.worker).addDeletedPartitions(result.getKey());
         }
         if (result.getDigest() != partition.digest) {

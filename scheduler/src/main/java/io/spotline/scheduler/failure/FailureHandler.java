@@ -9,10 +9,12 @@ import io.spotline.protocol.message.TaskSucceeded;
 import io.spotline.scheduler.disk.DiskArbiter;
 import io.spotline.scheduler.division.Divisions;
 import io.spotline.scheduler.health.HealthMonitor;
+import io.spotline.scheduler.lineage.Lineage;
 import io.spotline.scheduler.model.Attempt;
 import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.Partition;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.Task;
 import io.spotline.scheduler.model.TaskFailures;
@@ -54,13 +56,14 @@ public final class FailureHandler {
     public FailureHandler(
             Fleet fleet,
             JobProgress progress,
+            Lineage lineage,
             Divisions divisions,
             DiskArbiter diskArbiter,
             HealthMonitor health,
             FailureRule rule,
             Outbox outbox) {
         this.rule = rule;
-        exclusionRule = new ExclusionRule(fleet, progress, outbox);
+        exclusionRule = new ExclusionRule(fleet, progress, lineage, outbox);
         this.health = health;
         this.fleet = fleet;
         this.progress = progress;
@@ -233,7 +236,13 @@ public final class FailureHandler {
         if (!fault.isOnFullDisk()
                 || task.stage.progress.exceededWorkerCount > 0
                 || !freeDiskSpace(task.stage.job)) {
-            progress.failJob(task.stage.job, taskFailure);
+            progress.failJob(
+                    task.stage.job,
+                    task.isControl
+                            ? BranchExclusions.prependReason(
+                                    "no branch is excluded, because a task that has succeeded before fails too",
+                                    taskFailure)
+                            : taskFailure);
         }
     }
 
@@ -301,13 +310,17 @@ public final class FailureHandler {
                         .build());
     }
 
-    /** A task without records starts no command and calls no function, so it shows nothing. */
-    public void recordControl(StageRun stage, WorkerState worker, TaskSucceeded result) {
-        if (stage.branch != null
-                && stage.job.branches.mayExcludeBranch(stage)
-                && (result.getCommandsCount() > 0 || result.getPartition().getRawBytes() > 0)) {
-            stage.branch.scatter.controls.recordSuccess(stage, worker, outbox.getNowMicros());
-            stage.branch.scatter.controls.recordFiles(stage, result.getControlFilesList());
+    /** Call with each success. {@code attempt} is null if it has been cancelled. */
+    public void recordControl(
+            Partition partition,
+            @Nullable Attempt attempt,
+            WorkerState worker,
+            TaskSucceeded result) {
+        if (attempt != null && attempt.isRepetition && partition.task.isControl) {
+            recordSuccess(partition.task, worker);
+        }
+        if (partition.stage.job.branches.mayExcludeBranch(partition.stage)) {
+            exclusionRule.recordSuccess(partition.task, attempt, worker, result);
         }
     }
 

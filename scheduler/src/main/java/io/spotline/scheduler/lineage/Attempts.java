@@ -84,6 +84,7 @@ public final class Attempts {
     public Attempt leaseRange(Task task, WorkerState worker, Division.Gap gap) {
         StageRun stage = task.stage;
         Attempt attempt = addAttempt(outbox.createId(), task, worker, gap, false);
+        attempt.isRepetition = task.isControl && !task.partition.mustBeComputed();
         TaskSpec.Builder spec =
                 TaskSpec.newBuilder()
                         .setAttemptId(attempt.id)
@@ -102,6 +103,9 @@ public final class Attempts {
             spec.setMayExcludeBranch(true).setReportsControlFiles(files.isEmpty());
             if (task.failures != null && task.failures.defectCount > 0) {
                 spec.setDiagnosesFailure(true).addAllControlFiles(files);
+                attempt.followsControl =
+                        stage.branch.scatter.controls.hasControlSince(
+                                stage, task.failures.firstDefectMicros);
             }
         }
         stage.inputEdges.describeInputs(task, spec);

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A task that must be computed demands its inputs until an attempt has fetched them.
  * </ol>
  *
- * <p>The first run of a sequential split also waits for the scan of the split before it.
+ * <p>The first run of a sequential split also waits for the scan of the split before it. A {@link
+ * Task#isControl control} runs although its partition is not required.
  *
  * <p>Demand over an all-to-all edge is one counter per stage, and changes spread through a queue,
  * so the cost is proportional to the change and independent of the lineage's depth.
@@ -145,7 +146,7 @@ public final class Lineage {
         boolean isAbsent = partition.isRequired() && !partition.isAvailable();
         boolean mustRestore = isAbsent && partition.isRestorable() && !partition.isRestoring;
         boolean mustCompute =
-                partition.mustBeComputed()
+                (partition.mustBeComputed() || (task.isControl && !stage.isExcluded()))
                         && (stage.branch == null
                                 ? !stage.job.branches.loaded.awaitsHit(task)
                                 : stage.job.branches.loaded.requestTasks(stage.branch));

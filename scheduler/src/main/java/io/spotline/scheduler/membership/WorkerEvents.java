@@ -295,12 +295,12 @@ public final class WorkerEvents {
         result.getCommandsList().forEach(stage.counters.commands::addUsage);
         verifier.observeResult(stage, result.getPartition());
         Attempt attempt = worker.attemptsById.get(result.getAttemptId());
+        failures.recordControl(partition, attempt, worker, result);
         if (attempt != null && attempt.isRepetition) {
             repeater.compareResult(attempt, result.getPartition());
             return;
         }
         repeater.observeResult(stage);
-        failures.recordControl(stage, worker, result);
         if (stage.isPiece(result.getPartition().getKey())) {
             if (attempt != null) {
                 attempts.removeAttempt(attempt);
@@ -358,6 +358,9 @@ public final class WorkerEvents {
         attempt.task.stage.addRecomputedMicros(result.getComputeMicros());
         result.getCommandsList().forEach(attempt.task.stage.counters.commands::addUsage);
         if (attempt.isRepetition) {
+            if (attempt.task.isControl) {
+                failures.recordFailure(attempt, result);
+            }
             return;
         }
         if (result.getKind() == FailureKind.FAILURE_KIND_INDIVISIBLE) {

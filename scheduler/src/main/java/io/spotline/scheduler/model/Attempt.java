@@ -81,8 +81,11 @@ public final class Attempt {
     /** Whether an earlier leader has leased the attempt. */
     public boolean isAdopted;
 
-    /** Whether the attempt repeats a task whose result exists, only to compare the digests. */
+    /** Whether the attempt repeats a task whose result exists. Its own result is not used. */
     public boolean isRepetition;
+
+    /** Whether the stage has succeeded again between the task's first defect and this lease. */
+    public boolean followsControl;
 
     /** Whether the task no longer counts on this attempt to finish. */
     public boolean isHanging;

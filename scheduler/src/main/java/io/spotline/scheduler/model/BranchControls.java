@@ -2,23 +2,27 @@ package io.spotline.scheduler.model;
 
 import io.spotline.protocol.message.ControlFile;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Where the stages of one scatter have succeeded. Such a control shows that a failure in another
- * branch does not come from something that the branches share. A new leader knows of none.
+ * branch does not come from something that the branches share. A new leader knows only their files.
  */
 public final class BranchControls {
+    /** Bounds the record of a stage whose first tasks each have files of their own. */
+    private static final int MAX_FILE_COUNT = 2000;
+
     /** The time of the first success, by the index of the template stage and by worker id. */
     private final Map<Integer, Map<Long, Long>> successMicrosByPlanIndex = new HashMap<>();
+
+    /** The time of the last lease that has succeeded, by the index of the template stage. */
+    private final Map<Integer, Long> leaseMicrosByPlanIndex = new HashMap<>();
 
     /** The files of the first successes, by the index of the template stage and by path. */
     private final Map<Integer, Map<String, ControlFile>> filesByPlanIndex = new HashMap<>();
@@ -26,24 +30,41 @@ public final class BranchControls {
     /** The failed tasks whose stages have no control yet. */
     private final Set<Task> waitingTasks = new LinkedHashSet<>();
 
-    public void recordSuccess(StageRun stage, WorkerState worker, long nowMicros) {
+    public void recordSuccess(
+            StageRun stage, WorkerState worker, long leaseMicros, long nowMicros) {
+        leaseMicrosByPlanIndex.merge(stage.planIndex, leaseMicros, Math::max);
         successMicrosByPlanIndex
                 .computeIfAbsent(stage.planIndex, _ -> new HashMap<>())
                 .putIfAbsent(worker.id, nowMicros);
         waitingTasks.removeIf(task -> task.stage.planIndex == stage.planIndex);
     }
 
-    /** Keeps the largest version of each file, since a task can succeed with a truncated one. */
-    public void recordFiles(StageRun stage, List<ControlFile> files) {
+    /**
+     * Keeps the largest version of each file, since a task can succeed with a truncated one.
+     *
+     * @return whether {@link #getFiles} has changed
+     */
+    public boolean recordFiles(StageRun stage, List<ControlFile> files) {
+        boolean hasChanged = false;
         for (ControlFile file : files) {
-            filesByPlanIndex
-                    .computeIfAbsent(stage.planIndex, _ -> new TreeMap<>())
-                    .merge(
-                            file.getPath(),
-                            file,
-                            BinaryOperator.maxBy(
-                                    Comparator.comparingLong(ControlFile::getSizeBytes)));
+            Map<String, ControlFile> filesByPath =
+                    filesByPlanIndex.computeIfAbsent(stage.planIndex, _ -> new TreeMap<>());
+            ControlFile earlierFile = filesByPath.get(file.getPath());
+            if (earlierFile == null
+                    ? filesByPath.size() < MAX_FILE_COUNT
+                    : earlierFile.getSizeBytes() < file.getSizeBytes()) {
+                filesByPath.put(file.getPath(), file);
+                hasChanged = true;
+            }
         }
+        return hasChanged;
+    }
+
+    /**
+     * Returns whether a task of {@code stage} with a lease after {@code minMicros} has succeeded.
+     */
+    public boolean hasControlSince(StageRun stage, long minMicros) {
+        return leaseMicrosByPlanIndex.getOrDefault(stage.planIndex, Long.MIN_VALUE) >= minMicros;
     }
 
     public Collection<ControlFile> getFiles(StageRun stage) {

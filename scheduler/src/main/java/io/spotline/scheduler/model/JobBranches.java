@@ -7,6 +7,7 @@ import io.spotline.protocol.message.BranchLookup;
 import io.spotline.protocol.message.BranchShape;
 import io.spotline.protocol.message.CacheEntry;
 import io.spotline.protocol.message.CachedStage;
+import io.spotline.protocol.message.ControlFiles;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
@@ -307,6 +308,13 @@ public final class JobBranches {
         return stage.branch != null
                 && job.submission.getOptions().getMaxFailedBranchCount() > 0
                 && !job.cache.hits.isDamaged(stage.branch.index);
+    }
+
+    public void addControlFiles(ControlFiles record) {
+        StageRun template = job.stages.get(record.getStageIndex());
+        scatters.stream()
+                .filter(scatter -> scatter.templateStages.contains(template))
+                .forEach(scatter -> scatter.controls.recordFiles(template, record.getFilesList()));
     }
 
     public void markFailing(BranchRun branch) {

@@ -39,6 +39,9 @@ public final class Task {
     /** Null unless attempts cover only parts of the task, or pieces of it exist. */
     public @Nullable Division division;
 
+    /** Whether the task must run again, to show that its stage still succeeds. It has a result. */
+    public boolean isControl;
+
     /** Whether an attempt has shown that the task must run undivided. */
     public boolean isIndivisible;
 

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The failed attempts of one task since its last success. */
 public final class TaskFailures {
@@ -33,6 +34,9 @@ public final class TaskFailures {
 
     /** Whether a retry must run where its stage has succeeded in another branch. */
     public boolean needsControlWorker;
+
+    /** A retry waits while this task of another branch {@link Task#isControl}. */
+    public @Nullable Task control;
 
     /** The task is not leased before this time. */
     public long retryMicros;

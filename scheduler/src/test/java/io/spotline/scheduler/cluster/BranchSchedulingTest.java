@@ -270,6 +270,37 @@ class BranchSchedulingTest {
         assertThat(getCommit().getFailedBranchesList()).isEmpty();
     }
 
+    /** The outage begins after the other branches have completed, and affects one stage. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void failsJobIfAStageThatHasSucceededFailsAgainInItsControl(int templateIndex) {
+        cluster.addWorker(1, 1);
+        submitJob(20, 3, PolicyKind.LINEAGE);
+        Predicate<Lease> isInStage =
+                lease -> lease.task().getBranch().getTemplateIndex() == templateIndex;
+        runUntil(isInStage.and(lease -> isInBranch(lease, 18)));
+
+        runJob(isInStage, createFailure(FailureKind.FAILURE_KIND_TASK, true), _ -> false);
+
+        assertThat(cluster.records).noneMatch(MetadataRecord::hasBranchFailed);
+        assertThat(cluster.findFailure().orElseThrow().getMessage())
+                .contains("has succeeded before");
+    }
+
+    @Test
+    void excludesNoBranchForAnOutageThatEndsWhileOthersArePending() {
+        cluster.addWorker(1, 1);
+        submitJob(100, 50, PolicyKind.LINEAGE);
+        runUntil(lease -> isInBranch(lease, 10));
+        runJob(
+                lease -> lease.task().getBranch().getTemplateIndex() == 2,
+                createFailure(FailureKind.FAILURE_KIND_TASK, true),
+                lease -> isInBranch(lease, 40));
+        runUntil(_ -> false);
+
+        assertThat(getCommit().getFailedBranchesList()).isEmpty();
+    }
+
     @Test
     void failsJobIfAStageFailsInAllBranches() {
         assertThat(
