@@ -24,7 +24,12 @@ class ForeignFilesTest {
     @TempDir Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"raft-storage", "temporary-jars"})
+    @ValueSource(
+            strings = {
+                "raft-storage",
+                "temporary-jars",
+                "raft-storage/02511d47-d67c-49a3-9011-abb3109a44c1"
+            })
     void refusesDataDirectoryOfAnotherProgram(String name) throws Exception {
         try (TestGroup group = new TestGroup(directory, 1)) {
             Path file =

@@ -5,6 +5,7 @@ import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spotline.coordinator.metadata.StoredFormat;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.StoredEnvelope;
 import io.spotline.storage.object.LocalFiles;
@@ -67,16 +68,41 @@ class PowerLossTest {
         for (Path file : files) {
             Files.write(
                     file,
-                    StoredEnvelope.parseFrom(Files.readAllBytes(file)).toBuilder()
-                            .setFormatVersion(Releases.PROTOCOL_VERSION + 1)
-                            .build()
-                            .toByteArray());
+                    StoredFormat.encodePayload(
+                            StoredEnvelope.parseFrom(Files.readAllBytes(file)).getPayload(),
+                            Releases.PROTOCOL_VERSION + 1));
         }
 
         group.startMember(0);
 
         assertThatThrownBy(group.getMember(0)::awaitTermination).hasMessageContaining("upgrade it");
         assertThat(files).isNotEmpty().allMatch(Files::exists);
+    }
+
+    @Test
+    void replacesStorageWhoseFormatVersionIsDamaged() throws Exception {
+        createGroupWithPurgedLog(1);
+        Path identityFile = group.getDataDirectory(0).resolve("identity");
+        byte[] content = Files.readAllBytes(identityFile);
+        content[1] ^= 16;
+        Files.write(identityFile, content);
+
+        startMembers();
+
+        assertThat(group.listJobIds()).isEqualTo(jobIds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"configuration-copy", "temporary-jars", "raft-storage"})
+    void replacesStorageWithoutIdentityAndLock(String otherDeletedName) throws Exception {
+        createGroupWithPurgedLog(1);
+        for (String name : List.of("identity", "lock", otherDeletedName)) {
+            LocalFiles.deleteTree(DiskDamage.findFiles(group.getDataDirectory(0), name).getFirst());
+        }
+
+        startMembers();
+
+        assertThat(group.listJobIds()).isEqualTo(jobIds);
     }
 
     @Test

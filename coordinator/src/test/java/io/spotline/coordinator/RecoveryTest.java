@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spotline.coordinator.metadata.ClusterStore;
 import io.spotline.coordinator.metadata.DecisionLog;
 import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.metadata.StoredFormat;
 import io.spotline.coordinator.replication.GroupRegistry;
 import io.spotline.protocol.message.JobLog;
 import io.spotline.protocol.message.JobLogEntry;
@@ -139,10 +140,8 @@ class RecoveryTest extends SingleMemberFixture {
             String lastUri = layout.getDecisionUri(lastNumber);
             store.putBytes(
                     lastUri,
-                    StoredEnvelope.parseFrom(store.readBytes(lastUri)).toBuilder()
-                            .setFormatVersion(2)
-                            .build()
-                            .toByteArray());
+                    StoredFormat.encodePayload(
+                            StoredEnvelope.parseFrom(store.readBytes(lastUri)).getPayload(), 2));
 
             Coordinator.recoverGroup(group.getStoreUri());
 

@@ -1,5 +1,6 @@
 package io.spotline.coordinator.metadata;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
@@ -17,6 +18,9 @@ import java.util.zip.CRC32C;
 public final class StoredFormat {
     /** A coordinator refuses a later version, so it never leads a job that a later one has led. */
     static final int FORMAT_VERSION = Releases.PROTOCOL_VERSION;
+
+    /** The checksums of earlier versions cover only the payload. */
+    private static final int FIRST_CHECKSUMMED_VERSION = 6;
 
     private StoredFormat() {}
 
@@ -44,10 +48,10 @@ public final class StoredFormat {
                 message.toByteString(), StoredEnvelope.parseFrom(storedBytes).getFormatVersion());
     }
 
-    private static byte[] encodePayload(ByteString payload, int formatVersion) {
+    public static byte[] encodePayload(ByteString payload, int formatVersion) {
         return StoredEnvelope.newBuilder()
                 .setFormatVersion(formatVersion)
-                .setPayloadCrc32C(computeChecksum(payload))
+                .setPayloadCrc32C(computeChecksum(payload, formatVersion))
                 .setPayload(payload)
                 .build()
                 .toByteArray();
@@ -61,14 +65,16 @@ public final class StoredFormat {
             CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
             input.enableAliasing(true);
             StoredEnvelope envelope = StoredEnvelope.parseFrom(input);
-            if (envelope.getFormatVersion() > FORMAT_VERSION) {
+            int formatVersion = envelope.getFormatVersion();
+            if (formatVersion < 1
+                    || envelope.getPayloadCrc32C()
+                            != computeChecksum(envelope.getPayload(), formatVersion)) {
+                throw new UnusableStateException(origin + " is corrupt: checksum mismatch");
+            }
+            if (formatVersion > FORMAT_VERSION) {
                 throw new NewerFormatException(
                         "%s has format version %d, but this release reads only up to %d; upgrade it"
-                                .formatted(origin, envelope.getFormatVersion(), FORMAT_VERSION));
-            }
-            if (envelope.getFormatVersion() < 1
-                    || envelope.getPayloadCrc32C() != computeChecksum(envelope.getPayload())) {
-                throw new UnusableStateException(origin + " is corrupt: checksum mismatch");
+                                .formatted(origin, formatVersion, FORMAT_VERSION));
             }
             return parser.parseFrom(envelope.getPayload());
         } catch (UnusableStateException e) {
@@ -78,8 +84,11 @@ public final class StoredFormat {
         }
     }
 
-    private static int computeChecksum(ByteString payload) {
+    private static int computeChecksum(ByteString payload, int formatVersion) {
         CRC32C checksum = new CRC32C();
+        if (formatVersion >= FIRST_CHECKSUMMED_VERSION) {
+            checksum.update(Ints.toByteArray(formatVersion));
+        }
         checksum.update(payload.asReadOnlyByteBuffer());
         return (int) checksum.getValue();
     }

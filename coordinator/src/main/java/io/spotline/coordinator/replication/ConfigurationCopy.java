@@ -18,6 +18,8 @@ import org.slf4j.LoggerFactory;
  * a write to a full disk leaves it empty. Thread-safe.
  */
 final class ConfigurationCopy {
+    static final String FILE_NAME = "configuration-copy";
+
     private static final Logger LOG = LoggerFactory.getLogger(ConfigurationCopy.class);
 
     private final Path ratisFile;
@@ -27,7 +29,7 @@ final class ConfigurationCopy {
     /** {@code logDirectory} is the directory in which Ratis keeps the log segments. */
     ConfigurationCopy(Path logDirectory) {
         ratisFile = logDirectory.resolve("raft-meta.conf");
-        copyFile = logDirectory.resolve("configuration-copy");
+        copyFile = logDirectory.resolve(FILE_NAME);
     }
 
     /** If the write fails, {@code entry} stays pending until {@link #writePendingEntry}. */

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
@@ -29,6 +30,10 @@ public final class DataDirectory implements AutoCloseable {
     private static final String LOCK_NAME = "lock";
     private static final String RAFT_NAME = "raft-storage";
     private static final String TEMPORARY_NAME = "temporary-jars";
+    private static final String LOG_NAME = "current";
+    private static final Pattern GROUP_ID =
+            Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){4}[0-9a-f]{8}");
+    private static final Pattern TEMPORARY_JAR_NAME = Pattern.compile("\\d{10,}\\.jar");
 
     private final Path directory;
     private final Path identityFile;
@@ -38,14 +43,34 @@ public final class DataDirectory implements AutoCloseable {
         this.directory = directory.toAbsolutePath();
         identityFile = this.directory.resolve("identity");
         if (Stream.of("identity", LOCK_NAME).map(directory::resolve).noneMatch(Files::exists)
-                && Stream.of(RAFT_NAME, TEMPORARY_NAME)
-                        .map(directory::resolve)
-                        .anyMatch(Files::exists)) {
+                && hasForeignFiles(directory)) {
             throw new IOException(
                     "dataDirectory=%s holds a %s or %s that no coordinator created; use an empty directory"
                             .formatted(directory, RAFT_NAME, TEMPORARY_NAME));
         }
         lockChannel = lockDirectory(this.directory);
+    }
+
+    /** Returns whether a directory that a coordinator empties has files of another origin. */
+    private static boolean hasForeignFiles(Path directory) throws IOException {
+        Path raftDirectory = directory.resolve(RAFT_NAME);
+        Path temporaryDirectory = directory.resolve(TEMPORARY_NAME);
+        if (!hasOnlyChildrenNamed(raftDirectory, GROUP_ID)
+                || !hasOnlyChildrenNamed(temporaryDirectory, TEMPORARY_JAR_NAME)) {
+            return true;
+        }
+        // Another program that uses Ratis also names its directories by their group ids.
+        return Files.notExists(temporaryDirectory)
+                && LocalFiles.listChildren(raftDirectory).stream()
+                        .map(group -> group.resolve(LOG_NAME).resolve(ConfigurationCopy.FILE_NAME))
+                        .anyMatch(Files::notExists);
+    }
+
+    private static boolean hasOnlyChildrenNamed(Path directory, Pattern name) throws IOException {
+        return !Files.isRegularFile(directory)
+                && LocalFiles.listChildren(directory).stream()
+                        .map(child -> child.toFile().getName())
+                        .allMatch(name.asMatchPredicate());
     }
 
     private static FileChannel lockDirectory(Path directory) throws IOException {
@@ -124,7 +149,7 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Returns the directory in which Ratis keeps the log, the vote and the configuration. */
     Path getLogDirectory(MemberIdentity identity) {
-        return getRaftDirectory().resolve(identity.getGroup().getGroupId()).resolve("current");
+        return getRaftDirectory().resolve(identity.getGroup().getGroupId()).resolve(LOG_NAME);
     }
 
     boolean isFull() throws IOException {

@@ -372,14 +372,29 @@ class MetadataStateTest {
     }
 
     @Test
+    void reportsEveryFlippedBitAsCorruption() {
+        submitJob(1, "", "s3://b/out");
+        byte[] bytes = StoredFormat.encodeMessage(state.createImage(0));
+
+        for (int bitIndex = 0; bitIndex < bytes.length * Byte.SIZE; bitIndex++) {
+            byte[] damaged = bytes.clone();
+            damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            assertThatThrownBy(
+                            () -> StoredFormat.decodeMessage(damaged, StateImage.parser(), "file"),
+                            "bitIndex=%d",
+                            bitIndex)
+                    .hasMessageContaining("file is corrupt");
+        }
+    }
+
+    @Test
     void refusesNewerAndCorruptFormats() throws IOException {
         submitJob(1, "", "s3://b/out");
         byte[] bytes = StoredFormat.encodeMessage(state.createImage(0));
         byte[] newer =
-                StoredEnvelope.parseFrom(bytes).toBuilder()
-                        .setFormatVersion(StoredFormat.FORMAT_VERSION + 1)
-                        .build()
-                        .toByteArray();
+                StoredFormat.encodePayload(
+                        StoredEnvelope.parseFrom(bytes).getPayload(),
+                        StoredFormat.FORMAT_VERSION + 1);
         bytes[bytes.length - 1] ^= 1;
 
         assertThatThrownBy(() -> StoredFormat.decodeMessage(newer, StateImage.parser(), "snapshot"))
