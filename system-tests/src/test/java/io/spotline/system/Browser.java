@@ -100,6 +100,20 @@ final class Browser implements AutoCloseable {
                 () -> getTexts(selector).stream().anyMatch(text -> text.contains(expected)));
     }
 
+    void setViewportWidth(int width) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", 1400, "deviceScaleFactor", 1, "mobile", false));
+    }
+
+    /** Returns whether the content of the first matching element is wider than that element. */
+    boolean isOverflowing(String selector) {
+        return Boolean.TRUE.equals(
+                driver.executeScript(
+                        "const node = document.querySelector(arguments[0]); return node.scrollWidth > node.clientWidth",
+                        selector));
+    }
+
     void clickElement(String selector) {
         driver.findElement(By.cssSelector(selector)).click();
     }

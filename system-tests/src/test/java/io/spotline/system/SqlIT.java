@@ -62,8 +62,12 @@ class SqlIT {
                                             "sql", "-c", "SELECT 'é' AS text, NULL AS missing")
                                     .output())
                     .isEqualTo("text  missing\né     NULL\n");
-            launcher.checkCommand("sql", "sums.sql", "--arg=count=300000", "--output=calm");
+            launcher.checkCommand(
+                    "sql", "sums.sql", "--arg=count=300000", "--output=calm", "--html=calm.html");
             String calmJobId = cluster.client.findLatestJobId();
+            assertThat(Files.readString(directory.resolve("calm.html")).contains(calmJobId))
+                    .as("--html reports a job of the selected cluster")
+                    .isTrue();
 
             Launcher.RunningCommand command =
                     launcher.startCommand(

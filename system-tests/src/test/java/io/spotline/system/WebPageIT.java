@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.util.JsonFormat;
 import io.spotline.cli.client.JobSubmission;
 import io.spotline.cli.cluster.LocalCluster;
-import io.spotline.coordinator.web.WebPage;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.ClusterStatus;
@@ -20,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -336,20 +336,51 @@ class WebPageIT {
     }
 
     @Test
-    void showsThatACompletedJobLacksBranches() throws Exception {
-        JobReport.Builder report =
-                JobReport.newBuilder().setName("night").setState(JobStates.COMPLETED);
-        report.getBranchCountsBuilder().setCompletedCount(3).setFailedCount(2);
-        Path page =
-                Files.writeString(
-                        directory.resolve("report.html"),
-                        WebPage.formatReportPage(report.build(), ""));
+    void fitsNarrowWindowsAndDistinguishesLongNames() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, "web-page");
+                Browser browser = new Browser(directory.resolve("browser"))) {
+            SoftAssertions softly = new SoftAssertions();
+            browser.setViewportWidth(1280);
+            String url = cluster.processes.getCoordinatorAddresses().getFirst().getApiUrl();
+            browser.openPage(url);
+            browser.typeText("#token", "wrong-token\n");
+            browser.awaitText(".alert", "rejected");
+            softly.assertThat(browser.evaluateExpression("document.activeElement.id"))
+                    .isEqualTo("token");
+            signIn(browser, cluster, 0);
+            browser.awaitText(".empty", "There are no jobs.");
+            softly.assertThat(browser.getVisibleText(".figures")).doesNotContain("the jobs");
 
-        try (Browser browser = new Browser(directory.resolve("browser"))) {
-            browser.openPage(page.toUri().toString());
+            String jobId =
+                    JobSubmission.planJob(
+                                    cluster.jobsJar,
+                                    GatedJob.class.getName(),
+                                    Map.of("control", directory.toString()),
+                                    "s3://spotline/long-name",
+                                    JobOptions.newBuilder()
+                                            .setDeadlineSeconds(3600)
+                                            .setMaxBillRatio(0.3)
+                                            .build())
+                            .editRequest(request -> request.setName("nightly_".repeat(12) + "17"))
+                            .submitJob(cluster.client)
+                            .getJobId();
+            browser.awaitText("#jobs .state", "completed");
+            softly.assertThat(browser.isOverflowing("#jobs .name")).as("name").isFalse();
+            softly.assertThat(browser.isOverflowing(".scroll:has(#jobs)")).as("table").isFalse();
 
-            assertThat(browser.getTexts("h1 .state.stalled"))
-                    .containsExactly("completed (2 branches failed)");
+            browser.setViewportWidth(390);
+            browser.openPage(url + "/#job/" + jobId);
+            browser.awaitText("#log", "completed");
+            waitUntil("the charts fit", () -> !browser.isOverflowing("#timeline"));
+            softly.assertThat(browser.isOverflowing("html")).as("page").isFalse();
+            softly.assertThat(
+                            browser.evaluateExpression(
+                                    "document.querySelector('#log-filter').getBoundingClientRect().top"
+                                            + " >= document.querySelector('section:has(#log) h2').getBoundingClientRect().bottom"))
+                    .as("the filter is below the heading")
+                    .isEqualTo("true");
+            browser.saveScreenshot("narrow-job");
+            softly.assertAll();
         }
     }
 

@@ -6,6 +6,7 @@ import io.spotline.cli.display.JobFormats;
 import io.spotline.cli.display.ResumeFormats;
 import io.spotline.cli.error.ExitCode;
 import io.spotline.cli.option.ConnectionOptions;
+import io.spotline.cli.option.HtmlReportOption;
 import io.spotline.cli.option.OutputOptions;
 import io.spotline.cli.option.SubmissionOptions;
 import io.spotline.cli.option.WaitOptions;
@@ -109,6 +110,7 @@ final class SqlCommand implements Callable<Integer> {
     private boolean hasOptionOf(String mixinName) {
         CommandSpec command = Objects.requireNonNull(spec);
         return Objects.requireNonNull(command.mixins().get(mixinName)).options().stream()
+                .filter(option -> !option.longestName().equals(HtmlReportOption.NAME))
                 .anyMatch(command.commandLine().getParseResult()::hasMatchedOption);
     }
 
@@ -171,13 +173,17 @@ final class SqlCommand implements Callable<Integer> {
                 System.out.print(clusterQuery.explainPlans());
                 return ExitCode.SUCCESS.getNumber();
             }
+            HtmlReportOption htmlReport = temporaryRun.getHtmlReport();
+            htmlReport.prepareOutput();
             JobReport report = clusterQuery.submitJob();
             if (returnsAtOnce) {
+                htmlReport.writeReport(report);
                 reportOptions.printResult(report, report.getJobId() + "\n");
                 return ExitCode.SUCCESS.getNumber();
             }
             System.err.print(ResumeFormats.formatReuse(report));
             report = waitOptions.awaitJob(client, report.getJobId(), clusterQuery::recordReport);
+            htmlReport.writeReport(report);
             if (hasRows(report)) {
                 clusterQuery.printResult(report.getJobId(), format);
             }

@@ -71,6 +71,10 @@ final class TemporaryRun {
         void printResult(JobReport report) throws IOException;
     }
 
+    HtmlReportOption getHtmlReport() {
+        return htmlReport;
+    }
+
     /** Calls {@code printer} before the cluster stops, and returns the exit code. */
     int runJob(JobSubmission plannedJob, WaitOptions waitOptions, ResultPrinter printer)
             throws IOException, InterruptedException {

@@ -132,15 +132,7 @@ public final class JobFormats {
             addDollarRows(table, report);
         }
         if (report.hasBranchCounts()) {
-            BranchCounts counts = report.getBranchCounts();
-            table.addRow(
-                    "branches",
-                    "%d completed, %d running, %d pending, %d failed"
-                            .formatted(
-                                    counts.getCompletedCount(),
-                                    counts.getRunningCount(),
-                                    counts.getPendingCount(),
-                                    counts.getFailedCount()));
+            table.addRow("branches", formatBranchCounts(report));
         }
         if (!report.getCacheName().isEmpty()) {
             table.addRow(
@@ -170,6 +162,29 @@ public final class JobFormats {
                 + formatForecast(report)
                 + ResumeFormats.formatReusedTime(report)
                 + ResumeFormats.formatRetention(report);
+    }
+
+    private static String formatBranchCounts(JobReport report) {
+        BranchCounts counts = report.getBranchCounts();
+        int unfinishedCount = counts.getRunningCount() + counts.getPendingCount();
+        if (unfinishedCount == 0 || !JobStates.isTerminal(report.getState())) {
+            return "%d completed, %d running, %d pending, %d failed"
+                    .formatted(
+                            counts.getCompletedCount(),
+                            counts.getRunningCount(),
+                            counts.getPendingCount(),
+                            counts.getFailedCount());
+        }
+        // The branch that has failed the job was not excluded, so it counts as running.
+        int fatalCount =
+                report.getFailure().getBranchName().isEmpty()
+                        ? 0
+                        : Math.min(1, counts.getRunningCount());
+        return "%d completed, %d failed, %d unfinished"
+                .formatted(
+                        counts.getCompletedCount(),
+                        counts.getFailedCount() + fatalCount,
+                        unfinishedCount - fatalCount);
     }
 
     private static String formatCounters(JobReport report) {

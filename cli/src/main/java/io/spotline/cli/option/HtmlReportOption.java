@@ -12,8 +12,10 @@ import picocli.CommandLine.Option;
 
 /** Writes a job's web page to a file. */
 public final class HtmlReportOption {
+    public static final String NAME = "--html";
+
     @Option(
-            names = "--html",
+            names = NAME,
             paramLabel = "FILE",
             description = "Writes the report as a self-contained web page.")
     private @Nullable Path path;

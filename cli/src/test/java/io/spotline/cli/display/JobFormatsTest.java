@@ -15,4 +15,14 @@ class JobFormatsTest {
         assertThat(JobFormats.formatHeadline(report.build()))
                 .contains("completed (1 branch failed)");
     }
+
+    @Test
+    void countsNoRunningBranchInAFailedJob() {
+        JobReport.Builder report = JobReport.newBuilder().setState(JobStates.FAILED);
+        report.getFailureBuilder().setBranchName("S3");
+        report.getBranchCountsBuilder().setCompletedCount(1).setRunningCount(2).setPendingCount(1);
+
+        assertThat(JobFormats.formatSummary(report.build()))
+                .contains("1 completed, 1 failed, 2 unfinished");
+    }
 }

@@ -98,14 +98,15 @@ const WORKER_COLUMNS = [
   createTextColumn("State", formatWorkerState),
 ];
 
-function createClusterFigures(cluster) {
+function createClusterFigures(cluster, hasActiveJob) {
   const sumWorkers = (field) => computeSum(cluster.workers, (worker) => Number(worker[field]));
   const quarantinedCount = cluster.workers.filter((worker) => worker.quarantine_reason).length;
   return [
     createFigure(
       "Workers",
       formatCount(cluster.workers.length),
-      `${formatCount(sumWorkers("draining"))} draining, ${formatCount(quarantinedCount)} quarantined; the jobs can use ${formatCount(cluster.usable_worker_count)}`,
+      `${formatCount(sumWorkers("draining"))} draining, ${formatCount(quarantinedCount)} quarantined` +
+        (hasActiveJob ? `; the jobs have work for ${formatCount(cluster.usable_worker_count)}` : ""),
     ),
     createFigure("Running tasks", formatCount(sumWorkers("running_task_count")), `${formatCount(sumWorkers("slot_count"))} slots`),
     createFigure("On workers' disks", formatBytes(sumWorkers("stored_bytes")), "including copies"),
@@ -141,7 +142,7 @@ function createClusterView() {
     ],
     async refreshView() {
       const [cluster, jobList, retainedList] = await Promise.all([fetchClusterStatus(), fetchOptionalJson("v1/jobs"), fetchOptionalJson("v1/retained")]);
-      setChildren(figures, createClusterFigures(cluster));
+      setChildren(figures, createClusterFigures(cluster, jobList.body?.jobs.some((job) => !isJobEnded(job))));
       setChildren(fleetPlan, [`Plan: ${cluster.fleet_plan}`]);
       if (jobList.body) jobs.setItems(jobList.body.jobs.sort(compareJobs));
       setChildren(jobsError, [jobList.error && createAlert("notice", `The jobs cannot be listed: ${jobList.error.message}`)]);

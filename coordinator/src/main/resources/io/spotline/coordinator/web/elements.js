@@ -51,7 +51,7 @@ function createAlert(style, ...children) {
 /** Returns the state, with the number of branches that a completed job's output lacks. */
 function formatOutcome(job) {
   const failedCount = job.state === "completed" && job.branch_counts?.failed_count;
-  return failedCount ? `completed (${formatCount(failedCount)} ${failedCount === 1 ? "branch" : "branches"} failed)` : job.state;
+  return failedCount ? `completed (${formatCountedNoun(failedCount, "branch", "branches")} failed)` : job.state;
 }
 
 function createStateBadge(job) {

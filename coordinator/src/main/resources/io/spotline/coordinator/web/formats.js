@@ -8,8 +8,8 @@ function formatCount(count) {
   return COUNT_FORMAT.format(count);
 }
 
-function formatCountedNoun(count, noun) {
-  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+function formatCountedNoun(count, noun, plural = `${noun}s`) {
+  return `${formatCount(count)} ${count === 1 ? noun : plural}`;
 }
 
 function formatNumber(value) {

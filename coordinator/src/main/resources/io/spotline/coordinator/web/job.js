@@ -11,13 +11,20 @@ const INCIDENT_COLUMNS = [
   createTextColumn("Last quarantine", (worker) => (worker.verdict_count > 0 ? `at ${formatDuration(worker.verdict_seconds)}: ${worker.verdict}` : ""), "exact"),
 ];
 
+const FAILED_BRANCH_COLUMNS = [
+  createTextColumn("Branch", (failure) => failure.branch_name, "label"),
+  createTextColumn("Stage", (failure) => failure.stage_name),
+  createTextColumn("Input", (failure) => failure.input, "exact"),
+  { heading: "Cause", getContent: (failure) => [failure.message, createStackTrace(failure.stack_trace)], style: "exact" },
+];
+
 // JSON has 64-bit counters as strings.
 const COUNTER_COLUMNS = [
   createTextColumn("Counter", ([name]) => name, "exact"),
   createNumberColumn("Value", ([, value]) => BigInt(value), formatCount),
 ];
 
-/** `origin` is empty, or says that the job was simulated or time-scaled. */
+/** `origin` is empty, or says that the job was simulated or time-scaled, or that the page is a snapshot. */
 function createJobHeading(job, origin) {
   const fields = [
     `job ${job.job_id}`,
@@ -44,6 +51,7 @@ function createJobView(origin = "") {
   const graph = createStageGraph();
   const decisions = createDecisionTable();
   const stageTable = createTable("stages", STAGE_COLUMNS, { emptyText: "The report has no stages.", getKey: (stage) => stage.stage_index });
+  const failedBranches = createOptionalTable("Failed branches", "failed-branches", FAILED_BRANCH_COLUMNS, { getKey: (failure) => failure.branch_name });
   const counters = createOptionalTable("Counters", "counters", COUNTER_COLUMNS, { getKey: ([name]) => name });
   const incidents = createOptionalTable("Slow, unreachable or quarantined workers", "incidents", INCIDENT_COLUMNS, { getKey: (worker) => worker.worker_id });
   const element = createElement(
@@ -51,6 +59,7 @@ function createJobView(origin = "") {
     {},
     heading,
     figures,
+    failedBranches.element,
     createElement("div", { class: "columns" }, createSection("Where the time went", timeCauses), createSection("Where the money went", billCauses)),
     createSection("Timeline", stageBars, timeline.element),
     createSection("Stages and protection", graph.element, stageDetails),
@@ -92,6 +101,7 @@ function createJobView(origin = "") {
       setChildren(billCauses, [createBillChart(job), createBillFindings(job, stages)]);
       drawSelection();
       timeline.setSamples(job.timeline, wallSeconds);
+      failedBranches.setItems(job.failed_branches ?? []);
       decisions.setItems(job.decisions);
       stageTable.setItems(stages);
       counters.setItems(Object.entries(job.counters).sort(([left], [right]) => compareSortKeys(left, right)));

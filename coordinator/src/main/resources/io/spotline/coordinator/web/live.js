@@ -15,7 +15,7 @@ let clusterView = null;
 let currentPage = null;
 
 function createLoginView(message) {
-  const input = createElement("input", { id: "token", type: "password", required: "", pattern: "\\s*[!-~]+\\s*", autofocus: "" });
+  const input = createElement("input", { id: "token", type: "password", required: "", pattern: "\\s*[!-~]+\\s*" });
   const form = createElement(
     "form",
     {},
@@ -83,6 +83,7 @@ function showView(view) {
   document.title = "Spotline";
   signOutButton.hidden = !sessionStorage.getItem(TOKEN_KEY);
   main.replaceChildren(...view.elements);
+  document.getElementById("token")?.focus();
   restoreScrollPositions(currentPage);
   drawConnectionStatus();
   if (currentPage.isPolling) pollView(currentPage);

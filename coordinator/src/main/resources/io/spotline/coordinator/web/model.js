@@ -42,10 +42,22 @@ function isStageComplete(stage) {
   return stage.reused || (stage.task_count > 0 && stage.finished_task_count >= stage.task_count && !awaitsBranches);
 }
 
-/** Returns a text such as "3 completed, 2 running" for the BranchCounts of a job or a stage. */
-function formatBranchCounts(counts) {
-  const states = ["completed", "running", "pending", "failed"].filter((state) => counts[`${state}_count`] > 0);
-  return states.map((state) => `${formatCount(counts[`${state}_count`])} ${state}`).join(", ") || "none";
+/**
+ * Returns a text such as "3 completed, 2 running" for the BranchCounts of a job or a stage.
+ * `fatalCount` of the running branches have failed the job.
+ */
+function formatBranchCounts(counts, isEnded, fatalCount = 0) {
+  const activeCounts = isEnded
+    ? { unfinished: counts.running_count + counts.pending_count - fatalCount }
+    : { running: counts.running_count, pending: counts.pending_count };
+  const countsByState = {
+    completed: counts.completed_count - counts.cached_count,
+    cached: counts.cached_count,
+    failed: counts.failed_count + fatalCount,
+    ...activeCounts,
+  };
+  const states = Object.entries(countsByState).filter(([, count]) => count > 0);
+  return states.map(([state, count]) => `${formatCount(count)} ${state}`).join(", ") || "none";
 }
 
 /**

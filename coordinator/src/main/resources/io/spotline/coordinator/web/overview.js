@@ -1,7 +1,12 @@
 // The top of a job's view: alerts, both targets, and the wall time and the bill by cause.
 
 const MAX_ACCOUNTING_AGE_SECONDS = 5;
-const MAX_FAILED_BRANCH_ALERT_COUNT = 20;
+const MAX_CACHE_MISS_COUNT = 5;
+const MAX_MISSED_BRANCH_NAME_COUNT = 10;
+
+function createStackTrace(text) {
+  return text && createElement("details", {}, createElement("summary", {}, "Stack trace"), createElement("pre", {}, text));
+}
 
 function createFailureAlert({ message, branch_name, stage_name, operator_name, input, attempt_count, stack_trace }) {
   const fields = Object.entries({ branch: branch_name, stage: stage_name, operator: operator_name, input, attempts: attempt_count });
@@ -9,8 +14,23 @@ function createFailureAlert({ message, branch_name, stage_name, operator_name, i
     "failure",
     createElement("strong", {}, message),
     fields.filter(([, value]) => value).map(([name, value]) => createElement("p", {}, `${name}: ${value}`)),
-    stack_trace && createElement("details", {}, createElement("summary", {}, "Stack trace"), createElement("pre", {}, stack_trace)),
+    createStackTrace(stack_trace),
   );
+}
+
+function describeCacheUse(job) {
+  if (!job.cache_name) return [];
+  const describeMiss = ({ reason, branch_count, branch_names }) => {
+    const names = branch_names.slice(0, MAX_MISSED_BRANCH_NAME_COUNT);
+    const others = branch_count > names.length ? ` and ${formatCount(branch_count - names.length)} more` : "";
+    return `The job computes ${names.join(", ")}${others}: ${reason}.`;
+  };
+  return [
+    `${formatCountedNoun(job.branch_counts?.cached_count ?? 0, "branch", "branches")} and ${formatDuration(job.reused_compute_seconds)} ` +
+      `of compute time are from the cache ${job.cache_name}.`,
+    ...job.cache_misses.slice(0, MAX_CACHE_MISS_COUNT).map(describeMiss),
+    job.cache_misses.length > MAX_CACHE_MISS_COUNT && '"spotline explain" lists further reasons.',
+  ];
 }
 
 function createAlerts(job) {
@@ -26,8 +46,10 @@ function createAlerts(job) {
     job.rejected_record_count > 0 &&
       `${formatCountedNoun(job.rejected_record_count, "bad record")} skipped. A completed job lists them in the output that allowBadRecords names.`,
   ];
+  const fatalBranchCount = job.failure?.branch_name && job.branch_counts?.running_count > 0 ? 1 : 0;
   const notices = [
-    job.branch_counts && `Branches: ${formatBranchCounts(job.branch_counts)}.`,
+    job.branch_counts && `Branches: ${formatBranchCounts(job.branch_counts, isJobEnded(job), fatalBranchCount)}.`,
+    ...describeCacheUse(job),
     !isJobEnded(job) && job.wall_seconds - job.accounted_wall_seconds > MAX_ACCOUNTING_AGE_SECONDS &&
       `The compute time and the bill are as of ${formatDuration(job.accounted_wall_seconds)}. They advance when the store is writable.`,
     job.resumed_job_id &&
@@ -40,7 +62,6 @@ function createAlerts(job) {
   ];
   return [
     job.failure && createFailureAlert(job.failure),
-    (job.failed_branches ?? []).slice(0, MAX_FAILED_BRANCH_ALERT_COUNT).map(createFailureAlert),
     warnings.filter(Boolean).map((message) => createAlert("", message)),
     notices.filter(Boolean).map((message) => createAlert("notice", message)),
   ];
@@ -130,7 +151,10 @@ function createCauseChart(parts, formatValue) {
 }
 
 function createTimeChart(job) {
-  const causes = listTimeCauses(job.breakdown?.times);
+  const times = job.breakdown?.times;
+  // The wall time of an unfinished job is that of the decision log, which lags behind the breakdown.
+  const scale = Math.min(1, job.wall_seconds / (times?.end_seconds - times?.start_seconds) || 1);
+  const causes = listTimeCauses(times).map((cause) => ({ ...cause, value: scale * cause.value }));
   return causes.length > 0 ? createCauseChart(causes, formatDuration) : [createElement("p", { class: "muted" }, "The report has no times by cause.")];
 }
 

@@ -39,14 +39,14 @@ function createCauseBar({ times }) {
 const STAGE_COLUMNS = [
   { heading: "Stage", getContent: createStageButton, getSortKey: (stage) => stage.stage_index },
   createNumberColumn("Start", (stage) => stage.interval?.start, formatDuration),
-  createNumberColumn("End", (stage) => stage.interval && (stage.end_seconds || null), formatDuration),
+  createNumberColumn("End", (stage) => (stage.interval && isStageComplete(stage) && stage.end_seconds) || null, formatDuration),
   createNumberColumn("Duration", (stage) => stage.interval?.seconds, formatDuration),
   { heading: "By cause", getContent: createCauseBar },
   createNumberColumn("Tasks", (stage) => stage.task_count, (count, stage) =>
     stage.reused
       ? "reused"
       : `${formatCount(stage.finished_task_count)} / ${formatCount(count)}` +
-        (stage.branch_counts ? ` (branches: ${formatBranchCounts(stage.branch_counts)})` : ""),
+        (stage.branch_counts ? ` (branches: ${formatBranchCounts(stage.branch_counts, stage.is_job_ended)})` : ""),
   ),
   createNumberColumn("Records", (stage) => stage.record_count, formatCount),
   createNumberColumn("Stored", (stage) => stage.stored_bytes, formatBytes),
@@ -101,7 +101,10 @@ function createStageBars(stages, wallSeconds, selectedIndex) {
   });
   const causes = TIME_CAUSES.filter(({ getSeconds }) => startedStages.some(({ times }) => times && getSeconds(times) > 0));
   return [
-    createLegend(causes.map(({ color, name }) => [color, name])),
+    createLegend([
+      ...causes.map(({ color, name }) => [color, name]),
+      ...(startedStages.some(({ times }) => !times) ? [["undivided", "not divided by cause"]] : []),
+    ]),
     createElement("div", { id: "stage-bars", style: `height: ${laneCount * laneHeight}px;` }, bars),
   ];
 }

@@ -66,8 +66,7 @@ final class BranchReports {
         addHits(job, sumsByIndex);
         sumsByIndex.forEach(
                 (index, sum) -> {
-                    BranchCounts counts = sum.getBranchCounts();
-                    if (counts.getPendingCount() + counts.getRunningCount() > 0) {
+                    if (sum.getBranchCounts().getRunningCount() > 0) {
                         sum.clearEndSeconds();
                     }
                     report.getStagesBuilder(index)

@@ -110,6 +110,25 @@ class BranchSchedulingTest {
     }
 
     @Test
+    void endsATemplateStageThatNoBranchIsRunning() {
+        cluster.addWorker(1, 4);
+        submitJob(2, 0, PolicyKind.LINEAGE);
+        Predicate<Lease> isHeld = lease -> isInBranch(lease, 1);
+        for (int step = 0; step < 100; step++) {
+            cluster.advanceTime(10_000);
+            List.copyOf(cluster.leases).stream()
+                    .filter(isHeld.negate())
+                    .forEach(lease -> cluster.finishTask(lease, 1));
+        }
+
+        JobReport report = cluster.createReport();
+
+        assertThat(report.getStages(1).getEndSeconds()).isZero();
+        assertThat(report.getStages(3).getBranchCounts().getPendingCount()).isEqualTo(1);
+        assertThat(report.getStages(3).getEndSeconds()).isPositive();
+    }
+
+    @Test
     void startsOnlyBranchesThatFitTheDisks() {
         sourceBytes = 1L << 30;
         cluster.registerWorker(cluster.createRegistration(1, 16).setDiskBudgetBytes(8L << 30));
