@@ -84,6 +84,18 @@ class LauncherIT {
         assertThat(output).containsPattern("[0-9]").doesNotContainPattern("\\p{InArabic}|\\?");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS", "SPOTLINE_JVM_OPTIONS"})
+    void usesTheCollectorThatAVariableSelects(String variableName) throws Exception {
+        String output =
+                new Launcher(directory)
+                        .setVariable(variableName, "-XX:+UseParallelGC -XX:+PrintCommandLineFlags")
+                        .checkCommand("--version")
+                        .output();
+
+        assertThat(output).contains("-XX:+UseParallelGC").doesNotContain("UseSerialGC");
+    }
+
     private String getCoreCountFlag(String variableName, String value) throws Exception {
         return new Launcher(directory)
                 .setVariable(variableName, value)

@@ -190,6 +190,8 @@ class ObservabilityIT extends WorkerFaultFixture {
         assertThat(readLogs(jobId, "--stage=0", "--task=0"))
                 .map(line -> line.replaceFirst(".*Z  0/0 \\p{XDigit}{16}  ", ""))
                 .containsExactly("stderr: number ?0", "stderr: number ?1");
+        assertThat(runCommand("logs", jobId, "--branch=p4").errors())
+                .contains("no line of a branch named p4");
         assertThat(runCommand("logs", jobId, "--stage=1").expectExitCode(3).errors())
                 .contains("there is no stage 1");
         assertThat(runCommand("logs", jobId, "--task=-1").expectExitCode(3).errors())

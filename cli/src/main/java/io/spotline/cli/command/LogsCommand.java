@@ -82,6 +82,9 @@ final class LogsCommand extends JobCommand {
             System.out.print(text);
             pageToken = page.getNextPageToken();
         } while (!pageToken.isEmpty());
+        if (branchName != null && lastNumbersByAttempt.isEmpty()) {
+            System.err.println("spotline: the log has no line of a branch named " + branchName);
+        }
     }
 
     private static String formatEntry(TaskLogEntry entry, double omittedCount) {

@@ -498,7 +498,8 @@ final class CommandProcess implements Closeable {
         String errorText = errorLog.readTail();
         return new CommandFailedException(
                 errorText.startsWith(ChildProcess.LAUNCHER_NAME)
-                        ? "cannot start %.500s; install it on every worker: %s"
+                        ? ("cannot start %.500s, which must be installed on every worker or be a side"
+                                        + " file; a script also needs its interpreter, and no CRLF: %s")
                                 .formatted(argumentText, errorText)
                         : "command %.500s %s.%s End of stderr:\n%s"
                                 .formatted(

@@ -281,7 +281,10 @@ final class Graph {
     }
 
     Counter getCounter(String name) {
-        checkOpen();
+        if (!isOpen()) {
+            throw new IllegalStateException(
+                    "Call getCounter in Job.define, and let the function capture the counter");
+        }
         if (!COUNTER_NAME.matcher(name).matches()) {
             throw new IllegalArgumentException(
                     "The counter name=\"%s\" must have 1 to 100 printable characters"

@@ -174,9 +174,7 @@ final class GraphPipeline implements Pipeline {
 
     @Override
     public <T> Dataset<T> readPairs(String glob, String mateGlob, PairFormat<T> pairFormat) {
-        if (mateGlob.isBlank()) {
-            throw new IllegalArgumentException("mateGlob is empty");
-        }
+        checkGlob("mateGlob", mateGlob);
         InputFormat<T> format = new PairInputFormat<>(pairFormat);
         Operation read =
                 new Operation.Read(
@@ -315,10 +313,15 @@ final class GraphPipeline implements Pipeline {
                 source.getSplittable());
     }
 
-    private Source.Builder describeSource(String glob, InputFormat<?> format) {
-        if (glob.isBlank()) {
-            throw new IllegalArgumentException("glob is empty");
+    /** An empty cell of a sheet is loaded as null. */
+    private static void checkGlob(String parameterName, @Nullable String glob) {
+        if (glob == null || glob.isBlank()) {
+            throw new IllegalArgumentException(parameterName + " is null or empty");
         }
+    }
+
+    private Source.Builder describeSource(String glob, InputFormat<?> format) {
+        checkGlob("glob", glob);
         return Source.newBuilder()
                 .setGlob(glob)
                 .setSplittable(format.isSplittable())

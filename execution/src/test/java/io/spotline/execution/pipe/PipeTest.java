@@ -380,7 +380,7 @@ class PipeTest {
     @Test
     void namesProgramThatIsNotInstalled() {
         assertThatThrownBy(() -> runPipe("a\n", Command.create("no-such-program")))
-                .hasMessageContaining("cannot start [no-such-program]");
+                .hasMessageContainingAll("cannot start [no-such-program]", "side file", "CRLF");
     }
 
     @Test
