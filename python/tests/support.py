@@ -17,6 +17,7 @@ LAUNCHER = Path(_INSTALLATION or REPOSITORY, "bin/spotline")
 EXAMPLES_JAR = Path(
     _INSTALLATION or REPOSITORY / ".runtime/current", "lib/spotline-examples.jar"
 )
+ENDLESS_QUERY = "SELECT max(md5(n::text)) FROM generate_series(1, 100000000000) n"
 WORKER_OPTIONS = ["--cores=2", "--worker-memory=1g"]
 # A program inherits an ignored SIGINT from a shell that runs the tests in the background.
 RESTORE_SIGINT = (

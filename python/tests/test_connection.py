@@ -3,6 +3,7 @@
 import http.server
 import io
 import json
+import math
 import multiprocessing
 import socket
 import ssl
@@ -14,6 +15,7 @@ import pytest
 
 from spotline import ClusterUnavailableError, RequestError
 from spotline._connection import LeaderConnection, create_base_url
+from spotline._job import JobClient
 from support import run_launcher
 
 
@@ -97,6 +99,16 @@ def test_leaves_paused_coordinator_despite_stale_redirection(
     )
 
     assert connection.request_bytes("PUT", "/a", read_timeout_seconds=0.2) == b"{}"
+
+
+def test_wait_ends_at_its_timeout_while_the_leader_is_paused(
+    paused_address: str,
+) -> None:
+    connection = LeaderConnection([paused_address], "t", None, math.inf)
+    client = JobClient(connection, False, is_cluster_temporary=False)
+
+    with pytest.raises(TimeoutError, match="no leader has replied"):
+        client.wait_for_job("0" * 16, 0)
 
 
 def test_raises_refusal_without_repetition(

@@ -1,5 +1,6 @@
 """Jar jobs, cleanup and failover, on a cluster that outlives each session."""
 
+import concurrent.futures
 import os
 import re
 import signal
@@ -13,6 +14,7 @@ import pytest
 import spotline
 from spotline._connection import LeaderConnection
 from support import (
+    ENDLESS_QUERY,
     EXAMPLES_JAR,
     LAUNCHER,
     REPOSITORY,
@@ -24,7 +26,6 @@ from support import (
 )
 
 WORD_COUNT = "io.spotline.examples.WordCount"
-ENDLESS_QUERY = "SELECT max(md5(n::text)) FROM generate_series(1, 100000000000) n"
 UNREACHABLE_WORKER_COUNT = 99
 
 
@@ -214,6 +215,39 @@ def test_continues_result_and_queries_at_next_leader(
 
             assert reader.read_all()["n"].to_pylist() == list(range(1, row_count + 1))
             assert session.sql("SELECT 7 AS a").to_arrow()["a"].to_pylist() == [7]
+
+
+def test_close_ends_the_submission_of_another_thread(
+    cluster: RemoteCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    session = spotline.connect(cluster.url, credentials=cluster.credentials)
+    request_bytes = LeaderConnection.request_bytes
+
+    def close_before_reply(*arguments: Any, **options: Any) -> bytes:
+        reply = request_bytes(*arguments, **options)
+        monkeypatch.undo()
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            executor.submit(session.close).result()
+        return reply
+
+    monkeypatch.setattr(LeaderConnection, "request_bytes", close_before_reply)
+    with pytest.raises(spotline.SpotlineError, match="closed"):
+        session.sql(ENDLESS_QUERY).write_parquet(tmp_path / "out", name="closed")
+
+    assert cluster.list_job_states("closed") == ["cancelled"]
+
+
+def test_handles_sigterm_only_while_it_has_jobs(
+    remote_session: spotline.Session,
+) -> None:
+    reader = remote_session.sql("SELECT 1").to_batches()
+    assert signal.getsignal(signal.SIGTERM) != signal.SIG_DFL
+    reader.read_all()
+    assert signal.getsignal(signal.SIGTERM) == signal.SIG_DFL
+
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    remote_session.sql("SELECT 1").to_arrow()
+    assert signal.signal(signal.SIGTERM, signal.SIG_DFL) == signal.SIG_IGN
 
 
 def test_reports_invalid_use(

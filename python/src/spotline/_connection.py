@@ -3,6 +3,7 @@
 import contextlib
 import ipaddress
 import json
+import math
 import os
 import socket
 import time
@@ -113,7 +114,8 @@ class LeaderConnection:
         message: dict[str, Any] | None = None,
         *,
         read_timeout_seconds: float = READ_TIMEOUT_SECONDS,
-        retry_timeout_seconds: float | None = None,
+        deadline: float = math.inf,
+        waits_for_store: bool = False,
     ) -> dict[str, Any]:
         reply: dict[str, Any] = json.loads(
             self.request_bytes(
@@ -123,7 +125,8 @@ class LeaderConnection:
                 if message is None
                 else json.dumps(message, ensure_ascii=False).encode(),
                 read_timeout_seconds=read_timeout_seconds,
-                retry_timeout_seconds=retry_timeout_seconds,
+                deadline=deadline,
+                waits_for_store=waits_for_store,
             )
         )
         return reply
@@ -135,47 +138,62 @@ class LeaderConnection:
         body: bytes | BinaryIO | None = None,
         *,
         read_timeout_seconds: float = READ_TIMEOUT_SECONDS,
-        retry_timeout_seconds: float | None = None,
+        deadline: float = math.inf,
+        waits_for_store: bool = False,
     ) -> bytes:
-        """Returns the body of the leader's successful reply.
+        """Returns the body of the leader's successful reply, by the `time.monotonic` of `deadline`.
 
-        `read_timeout_seconds` doubles at a coordinator that exceeds it, so a paused one is left
-        early and a slow one still gets to reply. `retry_timeout_seconds` counts from the first
-        failure. The code `planning` is raised as a RequestError, since it is no outage.
+        A coordinator that exceeds `read_timeout_seconds` but answers a probe is working, and gets
+        the request again with twice the time. The retry timeout counts from the first of the
+        consecutive failures, of which `store_unreachable` is none if `waits_for_store`. The code
+        `planning` is raised as a RequestError, since it is no outage.
         """
-        if retry_timeout_seconds is None:
-            retry_timeout_seconds = self._retry_timeout_seconds
         errors_by_url: dict[str, str] = {}
-        read_timeouts_by_url: dict[str, float] = {}
-        deadline = None
+        outage_start = None
         retry_delay_seconds = _MIN_RETRY_DELAY_SECONDS
         url = self._leader_url
         url_index = self._urls.index(url) if url in self._urls else -1
         while True:
             leader_address = None
-            read_timeout = read_timeouts_by_url.get(url, read_timeout_seconds)
             try:
-                response = self._send_request(method, url + path, body, read_timeout)
+                response = self._send_request(
+                    method, url + path, body, read_timeout_seconds, deadline
+                )
             except urllib3.exceptions.HTTPError as exception:
                 errors_by_url[url] = str(exception)
-                if isinstance(exception, urllib3.exceptions.ReadTimeoutError):
-                    read_timeouts_by_url[url] = 2 * read_timeout
+                if isinstance(
+                    exception, urllib3.exceptions.ReadTimeoutError
+                ) and self._answers_probe(url, read_timeout_seconds, deadline):
+                    read_timeout_seconds *= 2
+                    outage_start = None
+                    continue
             else:
                 if response.status // 100 == 2:
                     self._leader_url = url
                     return response.data
                 error = _parse_error(response)
                 if response.status <= 500 or error["code"] == "planning":
+                    self._leader_url = url
                     raise RequestError(error["code"], error["message"])
+                if waits_for_store and error["code"] == "store_unreachable":
+                    outage_start = None
                 errors_by_url[url] = error["message"]
                 leader_address = error.get("leader_api_address")
-            if deadline is None:
-                deadline = time.monotonic() + retry_timeout_seconds
-            elif time.monotonic() > deadline:
+            now = time.monotonic()
+            if now >= deadline or (
+                outage_start is not None
+                and now - outage_start > self._retry_timeout_seconds
+            ):
                 raise ClusterUnavailableError(
-                    f"no leader served {method} {path} for {retry_timeout_seconds:g} s"
+                    f"no leader served {method} {path} "
+                    + (
+                        "in time"
+                        if now >= deadline
+                        else f"for {self._retry_timeout_seconds:g} s"
+                    )
                     + "".join(f"\n{key}: {text}" for key, text in errors_by_url.items())
                 )
+            outage_start = outage_start or now
             if leader_address:
                 url = create_base_url(leader_address)
             else:
@@ -185,15 +203,31 @@ class LeaderConnection:
             time.sleep(retry_delay_seconds)
             retry_delay_seconds = min(2 * retry_delay_seconds, _MAX_RETRY_DELAY_SECONDS)
 
+    def _answers_probe(
+        self, url: str, read_timeout_seconds: float, deadline: float
+    ) -> bool:
+        timeout_seconds = min(read_timeout_seconds, READ_TIMEOUT_SECONDS)
+        try:
+            response = self._send_request(
+                "GET", f"{url}/health", None, timeout_seconds, deadline
+            )
+        except urllib3.exceptions.HTTPError:
+            return False
+        # A coordinator without a role replies 503, and a proxy before a paused one 502 or 504.
+        return response.status in (200, 503) and time.monotonic() < deadline
+
     def _send_request(
         self,
         method: str,
         url: str,
         body: bytes | BinaryIO | None,
         read_timeout_seconds: float,
+        deadline: float,
     ) -> urllib3.BaseHTTPResponse:
         if self._is_closed:
             raise SpotlineError("the session is closed")
+        remaining_seconds = max(deadline - time.monotonic(), _MIN_RETRY_DELAY_SECONDS)
+        read_timeout_seconds = min(read_timeout_seconds, remaining_seconds)
         headers = dict(self._headers)
         if body is not None and not isinstance(body, bytes):
             headers["Content-Length"] = str(body.seek(0, 2))

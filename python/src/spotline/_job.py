@@ -1,23 +1,34 @@
 """Submitted jobs."""
 
+import contextlib
 import dataclasses
 import math
 import os
 import time
 import uuid
 import warnings
+from collections.abc import Iterator
 from typing import Any, Literal, TypedDict
 
+from spotline import _termination
 from spotline._connection import READ_TIMEOUT_SECONDS, LeaderConnection
-from spotline._errors import JobError, RequestError, SpotlineError
+from spotline._errors import (
+    ClusterUnavailableError,
+    JobError,
+    RequestError,
+    SpotlineError,
+)
 from spotline._progress import ProgressBar
 
-_POLL_SECONDS = 0.5
+_MIN_POLL_SECONDS = 0.5
+# A report grows with its stages.
+_POLL_SECONDS_PER_STAGE = 0.002
 _PLANNING_RETRY_DELAY_SECONDS = 0.2
 # The leader lists a submission's input before it replies.
 _SUBMISSION_READ_TIMEOUT_SECONDS = 30
 # After Ctrl-C, an unreachable cluster must not keep the program alive for long.
-_CLEANUP_TIMEOUT_SECONDS = 10
+_CLEANUP_TIMEOUT_SECONDS = 15
+_COMMIT_WAIT_SECONDS = 10
 _TERMINAL_STATES = ("completed", "failed", "cancelled")
 
 JobState = Literal[
@@ -97,13 +108,36 @@ class Job:
     def wait(self, timeout_seconds: float | None = None) -> JobStatus:
         """Returns once the job has completed, and raises JobError if it ends otherwise.
 
-        The job runs on after a TimeoutError. Ctrl-C cancels it, unless it is detached.
+        It waits through an outage of the store. The job runs on after a TimeoutError or a
+        ClusterUnavailableError. Ctrl-C cancels it, unless it is detached.
         """
         return _create_status(self._client.wait_for_job(self.job_id, timeout_seconds))
 
     def cancel(self) -> JobStatus:
         """Has no effect if the job has ended or its commit is decided."""
         return _create_status(self._client.cancel_job(self.job_id))
+
+
+@dataclasses.dataclass
+class _TrackedJobs:
+    """What one process must end. Each value tells whether it is a SELECT, which has a result."""
+
+    by_job_id: dict[str, bool] = dataclasses.field(default_factory=dict)
+    # The submissions that can have created a job whose id is unknown, or still can.
+    by_submission_id: dict[str, bool] = dataclasses.field(default_factory=dict)
+
+
+def _compute_cleanup_deadline() -> float:
+    return time.monotonic() + _CLEANUP_TIMEOUT_SECONDS
+
+
+@contextlib.contextmanager
+def _name_job_in_errors(job_id: str) -> Iterator[None]:
+    try:
+        yield
+    except SpotlineError as error:
+        error.add_note(f"Job {job_id} can still commit, unless it is cancelled.")
+        raise
 
 
 class JobClient:
@@ -119,15 +153,22 @@ class JobClient:
         self.connection = connection
         self.is_cluster_temporary = is_cluster_temporary
         self._shows_progress = shows_progress
-        self._tracked_jobs_by_pid: dict[int, dict[str, bool]] = {}
+        self._is_closed = False
+        self._tracked_jobs_by_pid: dict[int, _TrackedJobs] = {}
 
     @property
-    def _has_result_by_job_id(self) -> dict[str, bool]:
-        """Whether each job of this process is a SELECT, whose result stays until it is deleted.
+    def _tracked(self) -> _TrackedJobs:
+        """A forked child must not end its parent's jobs."""
+        return self._tracked_jobs_by_pid.setdefault(os.getpid(), _TrackedJobs())
 
-        A forked child must not end its parent's jobs.
-        """
-        return self._tracked_jobs_by_pid.setdefault(os.getpid(), {})
+    def _update_termination_handler(self) -> None:
+        # A temporary cluster ends with the process.
+        if not self.is_cluster_temporary and (
+            self._tracked.by_job_id or self._tracked.by_submission_id
+        ):
+            _termination.add_cleanup(self.release_jobs)
+        else:
+            _termination.remove_cleanup(self.release_jobs)
 
     def submit_job(
         self, request: dict[str, Any], options: JobOptions, *, has_result: bool = False
@@ -145,15 +186,66 @@ class JobClient:
             },
             "options": job_options,
         }
+        submission_id = uuid.uuid4().hex
         try:
-            job_id = self._await_planning("/v1/jobs", request)["job_id"]
             if not is_detached:
-                self._has_result_by_job_id[job_id] = has_result
+                self._tracked.by_submission_id[submission_id] = has_result
+                self._update_termination_handler()
+            if self._is_closed:
+                self._tracked.by_submission_id.pop(submission_id, None)
+                raise SpotlineError("the session is closed")
+            job_id = self._send_submission(submission_id, request)
+            self._track_job(submission_id, job_id)
             return Job(self, job_id)
         except BaseException as error:
-            if not is_detached and not isinstance(error, Exception):
-                self._release_submission(request, has_result)
+            if not isinstance(error, Exception):
+                self._release_submission(submission_id)
             raise
+        finally:
+            self._update_termination_handler()
+
+    def _send_submission(self, submission_id: str, request: dict[str, Any]) -> str:
+        """Returns the job's id. An Exception has a note unless the submission has left no job."""
+        path = f"/v1/jobs?submission_id={submission_id}"
+        try:
+            return str(self._await_planning(path, request)["job_id"])
+        except Exception as error:
+            # Even a refusal can be that of a repetition, whose first request is still running.
+            try:
+                job_id = self._withdraw_submission(submission_id)
+            except SpotlineError:
+                if isinstance(error, RequestError) and error.code != "internal_error":
+                    self._track_job(submission_id, None)
+                else:
+                    error.add_note(
+                        "The submission may have created a job. Closing the session cancels it,"
+                        " unless it is detached."
+                    )
+                raise error from None
+            if job_id is None:
+                raise
+        # The reply confirms that the job is in the decision log.
+        with _name_job_in_errors(job_id):
+            return str(
+                self._await_planning(path, request, waits_for_store=True)["job_id"]
+            )
+
+    def _withdraw_submission(self, submission_id: str) -> str | None:
+        """Returns the id of the submission's job, if any. It creates none afterwards."""
+        jobs = self.connection.request_json(
+            "POST",
+            f"/v1/submissions/{submission_id}/withdraw",
+            deadline=_compute_cleanup_deadline(),
+        )["jobs"]
+        job_id = str(jobs[0]["job_id"]) if jobs else None
+        self._track_job(submission_id, job_id)
+        return job_id
+
+    def _track_job(self, submission_id: str, job_id: str | None) -> None:
+        has_result = self._tracked.by_submission_id.get(submission_id)
+        if job_id and has_result is not None:
+            self._tracked.by_job_id[job_id] = has_result
+        self._tracked.by_submission_id.pop(submission_id, None)
 
     def explain_query(self, request: dict[str, Any]) -> str:
         return str(
@@ -168,7 +260,9 @@ class JobClient:
             **request,
         }
 
-    def _await_planning(self, path: str, request: dict[str, Any]) -> dict[str, Any]:
+    def _await_planning(
+        self, path: str, request: dict[str, Any], *, waits_for_store: bool = False
+    ) -> dict[str, Any]:
         with ProgressBar(self._shows_progress) as progress_bar:
             while True:
                 try:
@@ -177,6 +271,7 @@ class JobClient:
                         path,
                         request,
                         read_timeout_seconds=_SUBMISSION_READ_TIMEOUT_SECONDS,
+                        waits_for_store=waits_for_store,
                     )
                 except RequestError as error:
                     if error.code != "planning":
@@ -188,40 +283,31 @@ class JobClient:
         self,
         job_id: str,
         wait_seconds: float = 0,
-        retry_timeout_seconds: float | None = None,
+        deadline: float = math.inf,
+        *,
+        waits_for_store: bool = False,
     ) -> dict[str, Any]:
         return self.connection.request_json(
             "GET",
             f"/v1/jobs/{job_id}?wait_seconds={wait_seconds:.3f}",
             read_timeout_seconds=wait_seconds + READ_TIMEOUT_SECONDS,
-            retry_timeout_seconds=retry_timeout_seconds,
+            deadline=deadline,
+            waits_for_store=waits_for_store,
         )
 
     def wait_for_job(
         self, job_id: str, timeout_seconds: float | None
     ) -> dict[str, Any]:
-        deadline = (
-            math.inf if timeout_seconds is None else time.monotonic() + timeout_seconds
-        )
         try:
-            with ProgressBar(self._shows_progress) as progress_bar:
-                while True:
-                    remaining_seconds = max(0, deadline - time.monotonic())
-                    report = self.get_report(
-                        job_id, min(_POLL_SECONDS, remaining_seconds)
-                    )
-                    progress_bar.show_report(report)
-                    if report["state"] in _TERMINAL_STATES:
-                        break
-                    if time.monotonic() >= deadline:
-                        raise TimeoutError(
-                            f"job {job_id} is {report['state']} after timeout_seconds={timeout_seconds}"
-                        )
-        except KeyboardInterrupt:
-            self.release_job(job_id)
+            with _name_job_in_errors(job_id):
+                report = self._poll_job(job_id, timeout_seconds)
+        except KeyboardInterrupt as interrupt:
+            if self.release_job(job_id) in ("committing", "completed"):
+                interrupt.add_note(f"It was too late to cancel job {job_id}.")
             raise
-        if not self._has_result_by_job_id.get(job_id):
-            self._has_result_by_job_id.pop(job_id, None)
+        if not self._tracked.by_job_id.get(job_id):
+            self._tracked.by_job_id.pop(job_id, None)
+            self._update_termination_handler()
         if report["state"] != "completed":
             error = JobError(report)
             if stack_trace := report.get("failure", {}).get("stack_trace"):
@@ -229,61 +315,103 @@ class JobClient:
             raise error
         return report
 
-    def cancel_job(
-        self, job_id: str, retry_timeout_seconds: float | None = None
-    ) -> dict[str, Any]:
+    def _poll_job(self, job_id: str, timeout_seconds: float | None) -> dict[str, Any]:
+        """Returns the final report."""
+        deadline = (
+            math.inf if timeout_seconds is None else time.monotonic() + timeout_seconds
+        )
+        request_deadline = deadline + READ_TIMEOUT_SECONDS
+        report: dict[str, Any] = {"state": "unknown", "stages": []}
+        with ProgressBar(self._shows_progress) as progress_bar:
+            while True:
+                poll_seconds = max(
+                    _MIN_POLL_SECONDS, _POLL_SECONDS_PER_STAGE * len(report["stages"])
+                )
+                try:
+                    report = self.get_report(
+                        job_id,
+                        min(poll_seconds, max(0, deadline - time.monotonic())),
+                        request_deadline,
+                        waits_for_store=True,
+                    )
+                except ClusterUnavailableError as error:
+                    if time.monotonic() < request_deadline:
+                        raise
+                    raise TimeoutError(
+                        f"job {job_id} was last {report['state']}, and no leader has replied"
+                        f" within timeout_seconds={timeout_seconds}"
+                    ) from error
+                progress_bar.show_report(report)
+                if report["state"] in _TERMINAL_STATES:
+                    return report
+                if time.monotonic() >= deadline:
+                    raise TimeoutError(
+                        f"job {job_id} is {report['state']} after timeout_seconds={timeout_seconds}"
+                    )
+
+    def cancel_job(self, job_id: str, deadline: float = math.inf) -> dict[str, Any]:
         try:
             return self.connection.request_json(
-                "POST",
-                f"/v1/jobs/{job_id}/cancel",
-                retry_timeout_seconds=retry_timeout_seconds,
+                "POST", f"/v1/jobs/{job_id}/cancel", deadline=deadline
             )
         except RequestError as error:
             if error.code != "not_cancellable":
                 raise
         # A job whose commit is decided is about to end.
-        return self.get_report(job_id, _CLEANUP_TIMEOUT_SECONDS, retry_timeout_seconds)
+        return self.get_report(
+            job_id, _COMMIT_WAIT_SECONDS, deadline + _COMMIT_WAIT_SECONDS
+        )
 
-    def release_job(self, job_id: str) -> None:
-        """Cancels a tracked job and deletes its result. A failure is only a warning."""
-        has_result = self._has_result_by_job_id.get(job_id)
+    def release_job(self, job_id: str) -> JobState | None:
+        """Cancels a tracked job, deletes its result and returns its state. A failure is a warning."""
+        has_result = self._tracked.by_job_id.get(job_id)
         if has_result is None:
-            return
+            return None
         try:
-            self.cancel_job(job_id, _CLEANUP_TIMEOUT_SECONDS)
+            state: JobState = self.cancel_job(job_id, _compute_cleanup_deadline())[
+                "state"
+            ]
             if has_result:
                 self.connection.request_json(
                     "DELETE",
                     f"/v1/jobs/{job_id}/result",
-                    retry_timeout_seconds=_CLEANUP_TIMEOUT_SECONDS,
+                    deadline=_compute_cleanup_deadline(),
                 )
         except SpotlineError as error:
             warnings.warn(
                 f"job {job_id} may still run or keep its result: {error}", stacklevel=2
             )
-        else:
-            self._has_result_by_job_id.pop(job_id, None)
+            return None
+        self._tracked.by_job_id.pop(job_id, None)
+        self._update_termination_handler()
+        return state
+
+    def _release_submission(self, submission_id: str) -> None:
+        """Withdraws a tracked submission, and releases its job. A failure is a warning."""
+        if submission_id not in self._tracked.by_submission_id:
+            return
+        try:
+            job_id = self._withdraw_submission(submission_id)
+        except SpotlineError as error:
+            warnings.warn(
+                f"a submission may have created a job that still runs: {error}",
+                stacklevel=2,
+            )
+            return
+        if job_id:
+            self.release_job(job_id)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.release_jobs()
 
     def release_jobs(self) -> None:
-        for job_id in list(self._has_result_by_job_id):
+        """Also ends the submissions that other threads are waiting for."""
+        tracked = self._tracked
+        for submission_id in list(tracked.by_submission_id):
+            self._release_submission(submission_id)
+        for job_id in list(tracked.by_job_id):
             self.release_job(job_id)
-        self._has_result_by_job_id.clear()
-
-    def _release_submission(self, request: dict[str, Any], has_result: bool) -> None:
-        """An interrupted request may have created a job, whose id only a repetition returns."""
-        try:
-            report = self.connection.request_json(
-                "POST",
-                "/v1/jobs",
-                request,
-                read_timeout_seconds=_CLEANUP_TIMEOUT_SECONDS,
-                retry_timeout_seconds=_CLEANUP_TIMEOUT_SECONDS,
-            )
-        except RequestError:
-            # It is refused or still being planned, and only a further request would create a job.
-            return
-        except SpotlineError as error:
-            warnings.warn(f"the interrupted submission may run: {error}", stacklevel=2)
-            return
-        self._has_result_by_job_id[report["job_id"]] = has_result
-        self.release_job(report["job_id"])
+        tracked.by_submission_id.clear()
+        tracked.by_job_id.clear()
+        self._update_termination_handler()

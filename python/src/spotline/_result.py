@@ -86,7 +86,7 @@ class _BatchIterator:
 
 
 def open_result(
-    connection: LeaderConnection, job_id: str, release_result: Callable[[], None]
+    connection: LeaderConnection, job_id: str, release_result: Callable[[], object]
 ) -> pyarrow.RecordBatchReader:
     """Calls `release_result` once the reader is exhausted or collected, or has failed."""
 

@@ -161,5 +161,5 @@ def connect(
         resources.callback(connection.close)
         connection.discover_coordinators()
         client = JobClient(connection, progress, is_cluster_temporary=url is None)
-        resources.callback(client.release_jobs)
+        resources.callback(client.close)
         return Session(client, resources.pop_all())

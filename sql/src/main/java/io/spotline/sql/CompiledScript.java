@@ -26,6 +26,7 @@ public final class CompiledScript {
 
     private final List<Output> outputs;
     private final List<PlannedListing> listings;
+    private final boolean hasRelativePath;
     private final byte[] jar;
 
     /**
@@ -38,9 +39,10 @@ public final class CompiledScript {
             ObjectStore store, Path workingDirectory, ResultEncoding resultEncoding) {}
 
     private CompiledScript(
-            List<Output> outputs, List<PlannedListing> listings, ResultEncoding resultEncoding)
+            List<Output> outputs, TableFunctions tables, ResultEncoding resultEncoding)
             throws IOException {
-        this.listings = listings;
+        listings = tables.getListings();
+        hasRelativePath = tables.hasRelativePath();
         this.outputs = outputs;
         jar = JobGenerator.generateJar(outputs, resultEncoding);
     }
@@ -61,9 +63,7 @@ public final class CompiledScript {
                 throw new QueryException("the script has no SELECT and no COPY");
             }
             return new CompiledScript(
-                    Optimizer.optimizeOutputs(outputs),
-                    tables.getListings(),
-                    environment.resultEncoding());
+                    Optimizer.optimizeOutputs(outputs), tables, environment.resultEncoding());
         } catch (StackOverflowError _) {
             throw new QueryException(QueryException.NESTING_MESSAGE);
         }
@@ -76,6 +76,11 @@ public final class CompiledScript {
     /** Returns the only files for which the jar is valid. The job's graph must have them. */
     public List<PlannedListing> getListings() {
         return listings;
+    }
+
+    /** Returns whether the job depends on the working directory. */
+    public boolean hasRelativePath() {
+        return hasRelativePath;
     }
 
     /** Returns the columns of the script's SELECT; none if it has COPY statements instead. */

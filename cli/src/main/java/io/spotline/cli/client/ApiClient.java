@@ -41,6 +41,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -96,9 +97,21 @@ public final class ApiClient implements AutoCloseable {
 
     /** The request's jar must have been uploaded. */
     public JobReport submitJob(SubmitRequest request) throws IOException, InterruptedException {
+        String submissionId = UUID.randomUUID().toString();
+        try {
+            return sendSubmission(request, submissionId);
+        } catch (CommandException e) {
+            throw withdrawAfterFailure(submissionId, e);
+        }
+    }
+
+    /** After a failure, the submission can still create a job until it is withdrawn. */
+    public JobReport sendSubmission(SubmitRequest request, String submissionId)
+            throws IOException, InterruptedException {
+        String path = "/v1/jobs?submission_id=" + submissionId;
         try {
             return parseReply(
-                            sendMessage("POST", "/v1/jobs", PackedBranches.packBranches(request)),
+                            sendMessage("POST", path, PackedBranches.packBranches(request)),
                             JobReport.newBuilder())
                     .build();
         } catch (CommandException e) {
@@ -107,6 +120,33 @@ public final class ApiClient implements AutoCloseable {
             }
             throw e;
         }
+    }
+
+    /** Returns the submission's job, with only its id. The submission creates none afterwards. */
+    public Optional<JobReport> withdrawSubmission(String submissionId)
+            throws IOException, InterruptedException {
+        String path = "/v1/submissions/" + submissionId + "/withdraw";
+        String reply = connection.sendRequest("POST", path, BodyPublishers.noBody());
+        return parseReply(reply, JobList.newBuilder()).getJobsList().stream().findFirst();
+    }
+
+    /** Returns {@code failure}, with a longer message unless the submission has left no job. */
+    public CommandException withdrawAfterFailure(String submissionId, CommandException failure)
+            throws InterruptedException {
+        Optional<Optional<JobReport>> reply = tryRequest(() -> withdrawSubmission(submissionId));
+        if (reply.map(Optional::isEmpty).orElse(failure.isRefusal())) {
+            return failure;
+        }
+        String outcome =
+                reply.flatMap(job -> job)
+                        .map(
+                                job ->
+                                        "has created job "
+                                                + job.getJobId()
+                                                + ", which can still commit")
+                        .orElse("may have created a job; check `spotline jobs`");
+        return new CommandException(
+                failure.getExitCode(), failure.getMessage() + "; the submission " + outcome);
     }
 
     public QueryExplanation explainQuery(SubmitRequest request)

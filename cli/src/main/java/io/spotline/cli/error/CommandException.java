@@ -22,6 +22,10 @@ public final class CommandException extends IOException {
         return exitCode;
     }
 
+    public boolean isRefusal() {
+        return exitCode == ExitCode.REFUSED || exitCode == ExitCode.UNAUTHORIZED;
+    }
+
     /** Refuses what the coordinators would refuse, without sending it. */
     public static void checkLimit(String quantity, long value, long limit) throws CommandException {
         if (value > limit) {

@@ -33,6 +33,7 @@ public final class SqlPlanner {
             job.addListings(reply.getGraphBuilder());
             return reply.setJar(ByteString.copyFrom(Files.readAllBytes(job.getJar())))
                     .setExplanation(explanation)
+                    .setIsDirectoryIndependent(!job.hasRelativePath())
                     .build();
         }
     }

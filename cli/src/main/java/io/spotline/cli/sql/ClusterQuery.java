@@ -12,6 +12,7 @@ import io.spotline.protocol.message.SubmitRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ public final class ClusterQuery implements AutoCloseable {
     private final SubmitRequest request;
     private final @Nullable Duration timeout;
     private final long startNanos = System.nanoTime();
+    private final String submissionId = UUID.randomUUID().toString();
+    private boolean isSubmissionPending;
     private @Nullable JobReport report;
     private volatile boolean isClosed;
 
@@ -48,16 +51,24 @@ public final class ClusterQuery implements AutoCloseable {
     }
 
     public JobReport submitJob() throws IOException, InterruptedException {
-        return awaitPlanning(this::sendSubmission);
+        setSubmissionPending(true);
+        try {
+            JobReport firstReport =
+                    awaitPlanning(() -> client.sendSubmission(request, submissionId));
+            recordReport(firstReport);
+            return firstReport;
+        } catch (CommandException exception) {
+            CommandException failure = client.withdrawAfterFailure(submissionId, exception);
+            setSubmissionPending(!failure.isRefusal());
+            throw failure;
+        }
     }
 
-    /** The lock makes {@link #close} wait for a request that can still create the job. */
-    private synchronized JobReport sendSubmission() throws IOException, InterruptedException {
+    private synchronized void setSubmissionPending(boolean isPending) throws InterruptedException {
         if (isClosed) {
             throw new InterruptedException("the process is shutting down");
         }
-        report = client.submitJob(request);
-        return report;
+        isSubmissionPending = isPending;
     }
 
     private <T> T awaitPlanning(PlanningCall<T> call) throws IOException, InterruptedException {
@@ -114,10 +125,15 @@ public final class ClusterQuery implements AutoCloseable {
     private synchronized void discardJob() {
         JobReport lastReport = report;
         report = null;
-        if (lastReport == null) {
-            return;
-        }
+        boolean needsWithdrawal = isSubmissionPending && lastReport == null;
+        isSubmissionPending = false;
         try {
+            if (needsWithdrawal) {
+                lastReport = client.withdrawSubmission(submissionId).orElse(null);
+            }
+            if (lastReport == null) {
+                return;
+            }
             if (!JobStates.isTerminal(lastReport.getState())) {
                 client.cancelJob(lastReport.getJobId());
                 System.err.println("spotline: cancelled job " + lastReport.getJobId());

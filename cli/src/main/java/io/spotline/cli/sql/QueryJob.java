@@ -89,6 +89,10 @@ public final class QueryJob implements Closeable {
         graph.addAllPlannedListings(script.getListings());
     }
 
+    public boolean hasRelativePath() {
+        return script.hasRelativePath();
+    }
+
     /** Returns none if the script has COPY statements instead of a SELECT. */
     public List<ResultColumn> getResultColumns() {
         return script.getResultColumns().stream()

@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.spotline.coordinator.access.Caller;
 import io.spotline.coordinator.metadata.IdempotencyKeys;
+import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.planning.PlanningRequest;
 import io.spotline.coordinator.planning.PlanningService;
@@ -15,12 +16,14 @@ import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.coordinator.submission.ResumptionPlanner;
 import io.spotline.coordinator.submission.SizeLimits;
 import io.spotline.coordinator.submission.StalePlanException;
+import io.spotline.coordinator.submission.SubmissionRegistry;
 import io.spotline.coordinator.submission.UnfinishedPlans;
 import io.spotline.coordinator.tenure.LeaderContext;
 import io.spotline.coordinator.tenure.RecordAppender;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.CacheOwner;
 import io.spotline.protocol.message.JobDefinition;
+import io.spotline.protocol.message.JobList;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.KeyOwner;
@@ -53,6 +56,7 @@ final class JobSubmitter {
                     .asMap();
     private final ByteBudget planningBudget =
             new ByteBudget("the submissions that are being planned", SizeLimits.MAX_PLAN_BYTES);
+    private final SubmissionRegistry registry = new SubmissionRegistry();
     private final UnfinishedPlans unfinishedPlans;
     private final Leader leader;
     private final LeaderContext context;
@@ -76,14 +80,34 @@ final class JobSubmitter {
     }
 
     /** Returns once the submission is in the decision log. */
-    JobReport submitJob(SubmitRequest request, Caller caller)
+    JobReport submitJob(SubmitRequest request, String submissionId, Caller caller)
             throws IOException, InterruptedException {
+        SubmissionRegistry.Entry entry = registry.getEntry(caller.name(), submissionId);
         try (ByteBudget.Reservation memory = planningBudget.openReservation()) {
-            return submitJob(request, caller, memory);
+            return entry.runRequest(() -> submitJob(request, entry, caller, memory));
         }
     }
 
-    private JobReport submitJob(SubmitRequest request, Caller caller, ByteBudget.Reservation memory)
+    /** Does not wait for the decision log, so a store outage hides no job from the client. */
+    JobList withdrawSubmission(String submissionId, Caller caller)
+            throws IOException, InterruptedException {
+        registry.withdrawSubmission(caller.name(), submissionId);
+        barriers.confirmState();
+        JobList.Builder jobs = JobList.newBuilder();
+        for (JobMetadata job : state.getJobs()) {
+            if (job.getSubmission().getJobSubmitted().getSubmissionId().equals(submissionId)
+                    && job.getOwner().equals(caller.name())) {
+                jobs.addJobsBuilder().setJobId(Identifiers.formatId(job.getJobId()));
+            }
+        }
+        return jobs.build();
+    }
+
+    private JobReport submitJob(
+            SubmitRequest request,
+            SubmissionRegistry.Entry entry,
+            Caller caller,
+            ByteBudget.Reservation memory)
             throws IOException, InterruptedException {
         long jobId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         String key = request.getIdempotencyKey();
@@ -93,6 +117,7 @@ final class JobSubmitter {
                             .createSubmission(
                                     PackedBranches.unpackBranches(request, memory), jobId);
             return submitOnce(
+                    entry,
                     caller,
                     key,
                     jobId,
@@ -108,12 +133,13 @@ final class JobSubmitter {
         while (true) {
             try {
                 return submitOnce(
+                        entry,
                         caller,
                         key,
                         jobId,
                         memory,
                         () -> plannings.planSubmission(planning, jobId),
-                        existing -> existing.getRequestDigest().equals(planning.getDigest()));
+                        existing -> planning.matchesDigest(existing.getRequestDigest()));
             } catch (StalePlanException e) {
                 if (stalePlanCountsByDigest.merge(planning.getDigest(), 1, Integer::sum)
                         >= MAX_STALE_PLAN_COUNT) {
@@ -126,6 +152,7 @@ final class JobSubmitter {
 
     /** Returns the job that has {@code key}, or else commits a new one with {@code newJobId}. */
     private JobReport submitOnce(
+            SubmissionRegistry.Entry entry,
             Caller caller,
             String key,
             long newJobId,
@@ -138,8 +165,13 @@ final class JobSubmitter {
         context.planner().getJars().beginRequest();
         try {
             if (state.findKeyOwner(key).isEmpty()) {
+                entry.checkNotWithdrawn();
                 commitSubmission(
-                        factory.createSubmission().toBuilder().setOwner(caller.name()).build(),
+                        factory.createSubmission().toBuilder()
+                                .setOwner(caller.name())
+                                .setSubmissionId(entry.getSubmissionId())
+                                .build(),
+                        entry,
                         caller,
                         memory);
             }
@@ -171,7 +203,10 @@ final class JobSubmitter {
     }
 
     private void commitSubmission(
-            JobSubmitted submission, Caller caller, ByteBudget.Reservation memory)
+            JobSubmitted submission,
+            SubmissionRegistry.Entry entry,
+            Caller caller,
+            ByteBudget.Reservation memory)
             throws IOException, InterruptedException {
         JobDefinition definition = submission.getDefinition();
         checkOutput(submission);
@@ -184,12 +219,14 @@ final class JobSubmitter {
         JobSubmitted planned = leader.getCaches().addLookup(pinned, caller);
         // Another job can have published and ended while the inputs were listed.
         checkOutput(submission);
-        RecordOutcome outcome = unfinishedPlans.admitSubmission(planned, () -> commitPlan(planned));
+        RecordOutcome outcome =
+                unfinishedPlans.admitSubmission(
+                        planned, () -> entry.runCommit(() -> commitPlan(planned)));
         if (outcome == RecordOutcome.RECORD_OUTCOME_ACCEPTED) {
             return;
         }
         if (outcome == RecordOutcome.RECORD_OUTCOME_CACHE_DELETED) {
-            commitSubmission(submission, caller, memory);
+            commitSubmission(submission, entry, caller, memory);
             return;
         }
         if (outcome == RecordOutcome.RECORD_OUTCOME_DATA_RELEASED) {

@@ -87,9 +87,15 @@ public final class LeaderService {
     }
 
     /** Returns once the submission is in the decision log. */
-    public JobReport submitJob(SubmitRequest request, Caller caller)
+    public JobReport submitJob(SubmitRequest request, String submissionId, Caller caller)
             throws IOException, InterruptedException {
-        return submitter.submitJob(request, caller);
+        return submitter.submitJob(request, submissionId, caller);
+    }
+
+    /** Returns the id of the submission's job, if any. It creates none afterwards. */
+    public JobList withdrawSubmission(String submissionId, Caller caller)
+            throws IOException, InterruptedException {
+        return submitter.withdrawSubmission(submissionId, caller);
     }
 
     /** Returns {@code jobId}, unless {@code caller} is neither the job's owner nor an admin. */

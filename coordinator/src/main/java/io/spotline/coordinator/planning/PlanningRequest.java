@@ -7,6 +7,7 @@ import com.google.protobuf.CodedOutputStream;
 import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.RequestRefusedException;
 import io.spotline.protocol.message.PlanningOrder;
+import io.spotline.protocol.message.PlanningReply;
 import io.spotline.protocol.message.SqlQuery;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.object.StorageUris;
@@ -24,19 +25,16 @@ public final class PlanningRequest {
     private final SubmitRequest request;
     private final String outputUri;
     private final ByteString digest;
+    private final ByteString directoryIndependentDigest;
 
     public PlanningRequest(SubmitRequest request) throws IOException {
         checkRequest(request);
         this.request = request;
         outputUri = resolveOutputUri();
-        // As with a graph, a repetition can have other options.
-        digest =
-                computeDigest(
-                        request.toBuilder()
-                                .clearOptions()
-                                .clearRelease()
-                                .clearPlanningTimeoutSeconds()
-                                .build());
+        digest = computeDigest(request.toBuilder());
+        // No valid request has this working_directory.
+        directoryIndependentDigest =
+                computeDigest(request.toBuilder().setWorkingDirectory("*").setOutputUri(outputUri));
     }
 
     private static void checkRequest(SubmitRequest request) throws RequestRefusedException {
@@ -70,13 +68,14 @@ public final class PlanningRequest {
         }
     }
 
-    private static ByteString computeDigest(SubmitRequest request) throws IOException {
+    private static ByteString computeDigest(SubmitRequest.Builder request) throws IOException {
         HashingOutputStream hashing =
                 new HashingOutputStream(Hashing.sha256(), OutputStream.nullOutputStream());
         CodedOutputStream output = CodedOutputStream.newInstance(hashing);
         // This sorts the entries of maps.
         output.useDeterministicSerialization();
-        request.writeTo(output);
+        // As with a graph, a repetition can have other options.
+        request.clearOptions().clearRelease().clearPlanningTimeoutSeconds().build().writeTo(output);
         output.flush();
         return ByteString.copyFrom(hashing.hash().asBytes());
     }
@@ -84,6 +83,16 @@ public final class PlanningRequest {
     /** Equal for the repetitions of one submission. */
     public ByteString getDigest() {
         return digest;
+    }
+
+    /** Returns the digest to store with the job that {@code reply} describes. */
+    ByteString getJobDigest(PlanningReply reply) {
+        return reply.getIsDirectoryIndependent() ? directoryIndependentDigest : digest;
+    }
+
+    /** Returns whether this request repeats that of the job with {@code jobDigest}. */
+    public boolean matchesDigest(ByteString jobDigest) {
+        return jobDigest.equals(digest) || jobDigest.equals(directoryIndependentDigest);
     }
 
     SubmitRequest getMessage() {

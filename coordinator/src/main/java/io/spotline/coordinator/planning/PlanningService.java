@@ -119,7 +119,7 @@ public final class PlanningService {
                     .setFormat(request.getResultFormat())
                     .addAllColumns(columns);
         }
-        return submission.setRequestDigest(request.getDigest()).build();
+        return submission.setRequestDigest(request.getJobDigest(reply)).build();
     }
 
     public QueryExplanation explainQuery(PlanningRequest request)

@@ -91,11 +91,26 @@ final class ApiRoutes {
                 Empty.getDescriptor(),
                 this::storeJar);
         addJsonRoute(
-                "POST /v1/jobs",
+                "POST /v1/jobs?submission_id",
                 "Submits a graph, a jar or SQL. A repeated idempotency_key returns the same job.",
                 describeJson(SubmitRequest.getDescriptor()),
                 JobReport.getDescriptor(),
-                request -> getLeader().submitJob(request.parseSubmission(), request.getCaller()));
+                request ->
+                        getLeader()
+                                .submitJob(
+                                        request.parseSubmission(),
+                                        request.getText("submission_id"),
+                                        request.getCaller()));
+        addJsonRoute(
+                "POST /v1/submissions/{submission_id}/withdraw",
+                "Stops a submission from creating a job, and lists the id of one that it has created.",
+                null,
+                JobList.getDescriptor(),
+                request ->
+                        getLeader()
+                                .withdrawSubmission(
+                                        request.getPathParameter("submission_id"),
+                                        request.getCaller()));
         addJsonRoute(
                 "GET /v1/jobs",
                 "Lists the retained jobs, oldest first.",

@@ -23,6 +23,7 @@ final class Authenticator {
             Map.ofEntries(
                     Map.entry("PUT /v1/jars/{jar_sha256}", Role.SUBMIT),
                     Map.entry("POST /v1/jobs", Role.SUBMIT),
+                    Map.entry("POST /v1/submissions/{submission_id}/withdraw", Role.SUBMIT),
                     Map.entry("POST /v1/explain", Role.SUBMIT),
                     Map.entry("POST /v1/jobs/{job_id}/cancel", Role.SUBMIT),
                     Map.entry("POST /v1/jobs/{job_id}/export", Role.SUBMIT),

@@ -30,6 +30,7 @@ public final class TableFunctions {
     private final Map<TableArguments, Supplier<Plan.Project>> plannersByCall = new HashMap<>();
 
     private final Map<String, List<ObjectInfo>> listingsByGlob = new TreeMap<>();
+    private boolean hasRelativePath;
 
     public TableFunctions(ObjectStore store, Path workingDirectory) {
         this.store = store;
@@ -89,15 +90,25 @@ public final class TableFunctions {
 
     /** Makes a relative path absolute, because the job can be defined in another directory. */
     public String resolveGlob(String glob) {
-        return StorageUris.resolveGlob(glob, workingDirectory);
+        return StorageUris.resolveGlob(glob, getBaseDirectory(glob));
     }
 
     public String resolveUri(String uri) {
-        return StorageUris.resolveUri(uri, workingDirectory);
+        return StorageUris.resolveUri(uri, getBaseDirectory(uri));
+    }
+
+    /** Returns whether a path so far has needed the working directory. */
+    public boolean hasRelativePath() {
+        return hasRelativePath;
+    }
+
+    private Path getBaseDirectory(String path) {
+        hasRelativePath |= !path.startsWith("/") && !path.matches("(?s)(s3|file)://.*");
+        return workingDirectory;
     }
 
     private InputFiles listFiles(String glob) {
-        return InputFiles.listFiles(store, glob, workingDirectory, listingsByGlob);
+        return InputFiles.listFiles(store, glob, getBaseDirectory(glob), listingsByGlob);
     }
 
     private static Plan.Project planSeries(TableArguments arguments) {
