@@ -1,3 +1,4 @@
+import contextlib
 import ctypes
 import datetime
 import decimal
@@ -350,6 +351,40 @@ def test_batch_sees_no_file_that_another_has_overwritten(
         assert (
             list_numbers(create_numbers(session, 5), function, batch_rows=1) == [1] * 5
         )
+
+
+def test_processes_of_a_batch_end_with_it(session: spotline.Session) -> None:
+    class ProcessCounter:
+        def __init__(self) -> None:
+            self.server = subprocess.Popen(["sleep", "987"])
+
+        def __call__(self, _: pyarrow.RecordBatch) -> dict[str, list[int]]:
+            command_lines = []
+            for path in Path("/proc").glob("[0-9]*"):
+                with contextlib.suppress(OSError):
+                    if os.path.samefile(path / "cwd", "."):
+                        command_lines.append((path / "cmdline").read_text())
+            subprocess.Popen(["sh", "-c", "sleep 986 & wait"])
+            return {
+                "n": [
+                    sum(line.count("98") for line in command_lines if "sleep" in line)
+                ]
+            }
+
+    assert (
+        list_numbers(create_numbers(session), ProcessCounter, batch_rows=1) == [1] * 3
+    )
+
+
+def test_batch_can_leave_a_path_above_the_limit(session: spotline.Session) -> None:
+    def create_tree(batch: pyarrow.RecordBatch) -> dict[str, list[int]]:
+        is_clean = not os.path.exists("d" * 200)
+        for _ in range(30):
+            os.mkdir("d" * 200)
+            os.chdir("d" * 200)
+        return {"n": [int(is_clean)]}
+
+    assert list_numbers(create_numbers(session), create_tree, batch_rows=1) == [1] * 3
 
 
 def test_constructor_can_ignore_child_signals(session: spotline.Session) -> None:

@@ -16,6 +16,7 @@ from pathlib import Path
 import pytest
 import urllib3
 
+from spotline._connection import LeaderConnection
 from support import (
     ENDLESS_QUERY,
     LAUNCHER,
@@ -62,7 +63,15 @@ class FaultProxy(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         self.address = f"127.0.0.1:{self.server_port}"
         self.cluster = cluster
-        self.leader_address, _ = cluster.find_leader()
+        token = (cluster.credentials / "api-token").read_text().strip()
+        self.connection = LeaderConnection(cluster.addresses, token, None, 60)
+        (self.leader_address,) = (
+            node["api_address"]
+            for node in self.connection.request_json("GET", "/v1/cluster")[
+                "coordinators"
+            ]
+            if node["role"] == "leader"
+        )
         self.routes: list[str] = []
         self.create_reply: Callable[[Exchange], bytes] = lambda exchange: (
             exchange.forward_request()
@@ -109,7 +118,8 @@ class Client:
         self._earlier_job_count = len(self.list_jobs())
 
     def list_jobs(self) -> list[dict[str, str]]:
-        return self.proxy.cluster.run_command("jobs")["jobs"][self._earlier_job_count :]
+        jobs = self.proxy.connection.request_json("GET", "/v1/jobs")["jobs"]
+        return list(jobs[self._earlier_job_count :])
 
     def start_query(self, text: str, *, has_output: bool) -> subprocess.Popen[str]:
         address, credentials = self.proxy.address, self.proxy.cluster.credentials
@@ -298,7 +308,7 @@ def test_signal_cancels_the_query(
     has_exited.set()
 
     (job,) = client.list_jobs()
-    client.proxy.cluster.run_command("cancel", job["job_id"])
+    client.proxy.connection.request_json("POST", f"/v1/jobs/{job['job_id']}/cancel")
     assert job["state"] == "cancelled", errors
     assert process.returncode in (-signal_number, 128 + signal_number)
 
@@ -329,7 +339,7 @@ def test_key_depends_on_the_directory_only_through_relative_paths(
         (tmp_path / name / "a.csv").write_text(f"name\n{name}\n")
 
     first, second = submit_twice(f"read_csv('{tmp_path}/first/a.csv')")
-    assert (second.returncode, second.stdout) == (0, first.stdout)
+    assert (second.returncode, second.stdout) == (0, first.stdout), second.stderr
     first, second = submit_twice("read_csv('a.csv')")
     assert first.returncode == 0
     assert "belongs to job" in second.stderr

@@ -45,6 +45,22 @@ def all_types(session: spotline.Session, tmp_path: Path) -> spotline.Frame:
     return session.read_parquet(path)
 
 
+def test_path_with_brackets_selects_no_other_file(
+    session: spotline.Session, tmp_path: Path
+) -> None:
+    for name in ("run1", "run[1]"):
+        (tmp_path / name).mkdir()
+        pyarrow.parquet.write_table(
+            pyarrow.table({"name": [name]}), tmp_path / name / "a.parquet"
+        )
+
+    with pytest.raises(spotline.RequestError, match="whose name has brackets"):
+        session.read_parquet(tmp_path / "run[1]/a.parquet").to_arrow()
+    table = session.read_parquet(tmp_path / r"run\[1]/a.parquet").to_arrow()
+
+    assert table["name"].to_pylist() == ["run[1]"]
+
+
 def test_keeps_types_and_nulls(all_types: spotline.Frame) -> None:
     table = all_types.to_arrow()
 

@@ -116,6 +116,7 @@ def evaluate(marker=ABSENT):
 class Program:
     def __init__(self, directory: Path, cluster: RemoteCluster) -> None:
         self.directory = directory
+        self.prelude = PRELUDE
         self._cluster = cluster
 
     def write_file(self, path: str, text: str) -> None:
@@ -123,7 +124,7 @@ class Program:
         (self.directory / path).write_text(textwrap.dedent(text))
 
     def run_script(self, source: str, **variables: str) -> str:
-        self.write_file("main.py", PRELUDE + textwrap.dedent(source))
+        self.write_file("main.py", self.prelude + textwrap.dedent(source))
         return subprocess.check_output(
             [sys.executable, "main.py", self._cluster.url, self._cluster.credentials],
             cwd=self.directory,
@@ -514,43 +515,298 @@ def test_module_differs_from_the_import_of_a_worker(
     )
 
 
-def test_difference_that_cannot_be_assigned_fails_the_job(program: Program) -> None:
+def test_definition_that_cannot_be_reproduced_fails_the_job(program: Program) -> None:
     program.write_file(
         "limits.py",
         """
-        import enum, os
+        import enum, os, sqlite3
         class Limit(enum.IntEnum):
             DEPTH = int(os.environ.get("FACTOR", 1))
+            def query(self, database=sqlite3.connect(":memory:")): pass
         """,
     )
     program.write_file(
         "model.py", "from limits import Limit\ndef get_depth(): return Limit.DEPTH + 0"
     )
-    program.write_file("setup.py", "import os\nos.environ['A'] = os.environ['FACTOR']")
     program.run_script(
         """
         import model
-        expect_failure(model.get_depth, "value of limits.Limit.<members>")
-        import setup
-        expect_failure(lambda: setup.__name__, "KeyError: 'FACTOR'")
+        expect_failure(model.get_depth, "value of limits.Limit.")
         """,
         FACTOR="5",
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a worker recovers no call or default argument")
-@pytest.mark.parametrize(
-    "source",
-    [
-        "CONFIG = {}\nCONFIG.update(k=os.environ['FACTOR'])\ndef evaluate(): return CONFIG",
-        "def evaluate(factor=os.environ['FACTOR']): return factor",
-    ],
-    ids=["call", "default_argument"],
-)
+CLIENT_DEPENDENT_MODULES = {
+    "calls": """
+        CONFIG = {}
+        CONFIG.update(k=os.environ["FACTOR"])
+        def load_panel():
+            global GENES
+            GENES = open("panel.txt").read().split()
+        load_panel()
+        assert os.path.exists("panel.txt")
+        if "FACTOR" not in os.environ: sys.exit("set FACTOR")
+        logging.basicConfig(filename="logs/client.log")
+        os.environ["DEPTH"] = os.environ["FACTOR"]
+        def evaluate(): return CONFIG, GENES, os.environ["DEPTH"]
+        """,
+    "default_arguments": """
+        def get_factor(factor=os.environ["FACTOR"]): return factor
+        INITIAL_FACTOR = get_factor()
+        class Base:
+            def __init__(self, genes): self.genes = genes
+        class Model(Base):
+            def __init__(self, *, genes=open("panel.txt").read()): super().__init__(genes)
+        MODEL = Model()
+        def evaluate(factor=os.environ["FACTOR"]):
+            return factor, get_factor(), INITIAL_FACTOR, Model().genes, isinstance(MODEL, Model)
+        """,
+    "decorators": """
+        RULES = []
+        def scale(factor):
+            def decorate(function):
+                @functools.wraps(function)
+                def call(*arguments): return factor * function(*arguments)
+                RULES.append(call)
+                return call if factor > 1 else function
+            return decorate
+        @scale(int(os.environ["FACTOR"]))
+        def get_depth(): return 2
+        @scale(int(os.environ.get("FACTOR", 1)))
+        def get_width(): return 3
+        @functools.lru_cache(maxsize=int(os.environ["FACTOR"]))
+        def count_down(count): return count and 1 + count_down(count - 1)
+        class Model:
+            @scale(int(os.environ["FACTOR"]))
+            def get_height(self): return 4
+        def evaluate():
+            return get_depth(), get_width(), count_down(3), Model().get_height(), RULES[0] is get_depth
+        """,
+    "library_decorator": """
+        FACTOR = int(os.environ.get("FACTOR", 1))
+        @scaling.multiply(FACTOR)
+        def get_depth(): return 2
+        def evaluate(): return get_depth()
+        """,
+    "enums": """
+        class Limit(enum.IntEnum):
+            DEPTH = int(os.environ.get("FACTOR", 1))
+            WIDTH = 2
+        class Level(enum.IntEnum):
+            HIGH = int(os.environ["FACTOR"])
+        class Config:
+            class Mode(enum.StrEnum):
+                NAME = os.environ.get("FACTOR", "")
+        Gene = enum.Enum("Gene", open("panel.txt").read())
+        NAMES = {Limit.DEPTH: "depth", Limit.WIDTH: "width"}
+        DEFAULT = Limit.WIDTH
+        def evaluate():
+            return NAMES[5], DEFAULT is Limit(2), Level.HIGH + 0, list(Gene), Config.Mode.NAME + ""
+        """,
+    "computed_classes": """
+        Row = collections.namedtuple("Row", open("panel.txt").read())
+        class Panel(collections.namedtuple("Fields", open("panel.txt").read())): pass
+        if os.environ["FACTOR"]:
+            def get_mode(): return "fast"
+        def evaluate(): return Row(1, 2), Panel(1, 2), get_mode()
+        """,
+}
+
+LIBRARY = """
+import functools, types
+FACTOR = 1
+OPTIONS = {"depth": 1}
+RULES = {}
+PROFILE = types.SimpleNamespace(width=1)
+_offset = 0
+_registry = {}
+_opaque_state = [[0]]
+class Model:
+    height = 1
+def set_offset(offset):
+    global _offset
+    _offset = offset
+def register_rule(name, rule): _registry[name] = rule
+def set_opaque_value(value): next(iter(_opaque_state))[0] = value
+def get_options(): return OPTIONS
+def get_label(): return "library"
+def multiply(factor):
+    return lambda function: functools.wraps(function)(lambda: factor * function())
+def describe_state(options=OPTIONS, rules=RULES):
+    return FACTOR, options, rules, PROFILE, _offset, Model.height, get_label(), [
+        rule() for rule in _registry.values()
+    ]
+"""
+
+
+@pytest.fixture
+def library_program(program: Program) -> Program:
+    """The workers get its libraries as side files, in LIBRARIES."""
+    program.write_file("site-packages/scaling.py", LIBRARY)
+    program.write_file("site-packages/reports.py", "from scaling import describe_state")
+    program.write_file("panel.txt", "BRCA1 TP53")
+    program.write_file("logs/client.log", "")
+    program.prelude += (
+        "sys.path.append(os.path.abspath('site-packages'))\n"
+        "LIBRARIES = {'side_files': os.path.abspath('site-packages/*.py')}\n"
+    )
+    return program
+
+
+@pytest.mark.parametrize("case_name", CLIENT_DEPENDENT_MODULES)
 def test_any_statement_can_need_what_only_the_client_has(
-    program: Program, source: str
+    library_program: Program, case_name: str
 ) -> None:
-    program.write_file("settings.py", f"import os\n{source}")
-    program.run_script(
-        "import settings\ncompare_results(settings.evaluate)", FACTOR="5"
+    library_program.write_file(
+        "settings.py",
+        "import collections, enum, functools, logging, os, scaling, sys\n"
+        + textwrap.dedent(CLIENT_DEPENDENT_MODULES[case_name]),
+    )
+    source = """
+        import settings
+        print_identity(settings.evaluate)
+        if "COMPARES" in os.environ: compare_results(settings.evaluate, **LIBRARIES)
+        """
+
+    identity = library_program.run_script(source, FACTOR="5", COMPARES="1")
+
+    assert library_program.run_script(source, FACTOR="5") == identity
+
+
+def test_library_has_the_changes_of_the_program(library_program: Program) -> None:
+    library_program.write_file(
+        "setup.py", "from scaling import RULES\nRULES.update(strict=True)"
+    )
+    library_program.run_script("""
+        import reports, scaling, setup
+        scaling.FACTOR = 5
+        scaling.Model.height = 6
+        options = scaling.get_options()
+        options["depth"] = 7
+        scaling.get_label = lambda: "program"
+        def configure():
+            import scaling as library
+            library.PROFILE.width += 7
+            library.set_offset(9)
+            library.register_rule("ten", lambda: 10)
+        configure()
+        compare_results(lambda: reports.describe_state(), **LIBRARIES)
+        """)
+
+
+def test_settings_of_common_libraries_are_sent(program: Program) -> None:
+    program.run_script("""
+        import calendar, csv, time, numpy, pandas
+        numpy.seterr(divide="raise")
+        numpy.set_printoptions(precision=2)
+        pandas.set_option("display.max_rows", 3)
+        pandas.options.display.precision = 1
+        pandas.set_option("display.float_format", lambda value: f"{value:.4f}")
+        csv.register_dialect("pipes", delimiter="|")
+        csv.field_size_limit(1 << 20)
+        calendar.setfirstweekday(calendar.SUNDAY)
+        sys.setrecursionlimit(4321)
+        os.environ["MODE"] = "fast"
+        os.environ["TZ"] = "EST5"
+        time.tzset()
+        def evaluate():
+            return [
+                numpy.geterr(), str(numpy.array([1 / 3])), str(pandas.Series([1 / 3] * 9)),
+                list(csv.reader(["a|b"], "pipes")), csv.field_size_limit(), calendar.firstweekday(),
+                sys.getrecursionlimit(), os.environ.get("MODE"), time.localtime(0).tm_hour,
+            ]
+        compare_results(evaluate)
+        """)
+
+
+def test_unused_changes_are_not_sent(library_program: Program) -> None:
+    source = """
+        import logging, scaling, tempfile, uuid
+        scaling.FACTOR = os.environ["SECRET"] = uuid.uuid4().hex
+        tempfile.tempdir = scaling.FACTOR
+        logging.basicConfig(datefmt=scaling.FACTOR)
+        def evaluate():
+            os.environ["HOME"] += "/cache"
+            return tempfile.gettempdir(), logging.info("")
+        print_identity(evaluate)
+        """
+
+    first, second = (library_program.run_script(source, HOME=name) for name in "ab")
+
+    assert first == second
+
+
+def test_library_state_that_cannot_be_sent_fails_the_job(
+    library_program: Program,
+) -> None:
+    library_program.write_file(
+        "settings.py",
+        """
+        import scaling
+        scaling.set_opaque_value(open("panel.txt").read())
+        def evaluate(): return scaling.describe_state()
+        """,
+    )
+    library_program.run_script("""
+        import scaling, settings, sqlite3
+        expect_failure(settings.evaluate, "panel.txt", **LIBRARIES)
+        scaling.FACTOR = sqlite3.connect(":memory:")
+        expect_failure(scaling.describe_state, "value of scaling.FACTOR", **LIBRARIES)
+        """)
+
+
+@pytest.mark.xfail(strict=True, reason="the client cannot tell which state a call sets")
+def test_library_has_state_that_only_its_code_can_reach(
+    library_program: Program,
+) -> None:
+    library_program.run_script("""
+        import scaling
+        scaling.set_opaque_value(5)
+        compare_results(lambda: scaling._opaque_state, **LIBRARIES)
+        """)
+
+
+def test_worker_imports_the_sent_files_despite_a_shared_volume(
+    program: Program,
+) -> None:
+    program.write_file(
+        "pipeline.py",
+        """
+        import os, sys
+        sys.path.insert(0, os.path.dirname(__file__))
+        import helper
+        def evaluate(batch):
+            import late_helper, plugins.first
+            return {"value": [helper.get_name() + late_helper.NAME + plugins.first.NAME]}
+        """,
+    )
+    files = {
+        "helper.py": "def get_name(): return 'a'",
+        "late_helper.py": "NAME = 'b'",
+        "plugins/first.py": "NAME = 'c'",
+    }
+    for path, text in files.items():
+        program.write_file(path, text)
+    program.run_script(f"""
+        import pathlib, pipeline
+        with spotline.connect(sys.argv[1], credentials=sys.argv[2]) as session:
+            frame = session.sql("SELECT 1").map_batches(pipeline.evaluate, schema={{"value": "string"}})
+            for path in {list(files)}:
+                pathlib.Path(path).write_text("NAME = 'edited'\\nget_name = lambda: NAME")
+            assert frame.to_arrow()["value"].to_pylist() == ["abc"]
+        """)
+
+
+def test_address_of_a_class_is_no_part_of_the_identity(program: Program) -> None:
+    """pydantic gives each model such a reference."""
+    source = """
+        class Read: pass
+        class Pair: pass
+        Pair.references = [f"{kind.__module__}.{kind.__qualname__}:{id(kind)}" for kind in (Read, Pair)]
+        print_identity(lambda batch: Pair)
+        """
+
+    assert program.run_script(source) == program.run_script(
+        "        padding = [type('A', (), {}) for _ in range(99)]" + source
     )

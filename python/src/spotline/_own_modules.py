@@ -1,5 +1,6 @@
 """Finds the program's own modules: those that are not installed, and so not on a worker either."""
 
+import contextlib
 import csv
 import dataclasses
 import importlib.machinery
@@ -39,6 +40,12 @@ class SourceModule:
         return Path(self.file_name).read_bytes()
 
 
+def get_namespace(module: object) -> dict[str, Any]:
+    """Reading an attribute of a lazy module would execute it."""
+    is_module = issubclass(type(module), types.ModuleType)
+    return object.__getattribute__(module, "__dict__") if is_module else {}
+
+
 def _get_spec(name: str, namespace: dict[str, Any]) -> Any:
     """Returns None for an alias, and for a module without a file or directory."""
     if namespace.get("__name__") != name:
@@ -67,11 +74,7 @@ class OwnModules:
             for name, module in list(sys.modules.items())
             if issubclass(type(module), types.ModuleType)
         }
-        # Reading an attribute of a lazy module would execute it.
-        namespaces = {
-            name: object.__getattribute__(module, "__dict__")
-            for name, module in modules.items()
-        }
+        namespaces = {name: get_namespace(module) for name, module in modules.items()}
         specs = {
             name: _get_spec(name, namespace) for name, namespace in namespaces.items()
         }
@@ -113,6 +116,20 @@ class OwnModules:
 
     def is_script(self, name: str) -> bool:
         return name in self.scripts
+
+    def list_program_sources(self) -> Iterator[tuple[str, str | bytes]]:
+        """Yields the code of each script and imported module, with its module's name."""
+        for name, source in self.imported_sources.items():
+            with contextlib.suppress(OSError):
+                yield name, source.read_source()
+        for name, script in self.scripts.items():
+            with contextlib.suppress(OSError, KeyError, TypeError):
+                yield name, Path(vars(script)["__file__"]).read_bytes()
+        # IPython keeps the cells in this list.
+        for cell in vars(self.scripts["__main__"]).get("_ih", ()):
+            yield "__main__", str(cell)
+        if sys.argv[:1] == ["-c"] and "-c" in sys.orig_argv:
+            yield "__main__", sys.orig_argv[sys.orig_argv.index("-c") + 1]
 
     def find_source(self, name: str) -> SourceModule | None:
         if name in sys.modules or not all(

@@ -5,6 +5,7 @@ import contextlib
 import decimal
 import hashlib
 import importlib.resources
+import inspect
 import io
 import sys
 import threading
@@ -21,9 +22,18 @@ from spotline._code_references import (
     list_read_names,
     list_texts,
 )
+from spotline._definitions import ModuleDefinitions
+from spotline._library_changes import (
+    LibraryChanges,
+    get_changed_environment,
+    get_library_name,
+    get_module_name,
+    list_dependencies,
+)
 from spotline._own_modules import OwnModules, SourceModule
 from spotline._program.loading import MANIFEST_NAME, Manifest, VariableGroup
 from spotline._program.pickling import ValuePickler
+from spotline._program.settings import SETTINGS
 from spotline._program.structure import CLASS_STEPS, NAMES_STEP
 from spotline._program.variables import Variable, list_variables
 
@@ -44,6 +54,17 @@ _MODULE_LOOKUP_NAMES = {
     "iter_modules",
     "walk_packages",
     "modules",
+}
+# A worker can lack the client's locale, so it is sent only for code with one of these names.
+_LOCALE_NAMES = {
+    "locale",
+    "atof",
+    "atoi",
+    "strcoll",
+    "strxfrm",
+    "strftime",
+    "strptime",
+    "calendar",
 }
 
 
@@ -74,6 +95,12 @@ class _ProgramCollector:
         # By variable, the objects in its pickle. None stands for the function.
         self._copied_objects: dict[Variable | None, dict[int, object]] = {}
         self._subclasses: list[type] = []
+        self._dependent_definitions: list[Variable] = []
+        self._changes = LibraryChanges(modules)
+        self._library_names = {"builtins"}
+        self._settings: dict[tuple[str, str], object] = {}
+        # The names that a function reads, as opposed to a module's or a class's statements.
+        self._function_names: set[str] = set()
         self._add_value(None, function, accepts_locks=False)
         while self._add_reachable_items():
             pass
@@ -93,6 +120,7 @@ class _ProgramCollector:
         if isinstance(value, types.CodeType):
             self._add_read_names(value)
         for item in pickler.references + pickler.copied_definitions:
+            self._library_names.add(get_library_name(get_module_name(item)))
             if isinstance(item, types.ModuleType):
                 self._add_module(item.__name__)
                 if self._modules.is_script(item.__name__):
@@ -127,6 +155,8 @@ class _ProgramCollector:
         for nested_code in list_nested_code(code):
             for name in list_imported_names(nested_code, package):
                 self._add_module(name)
+                if nested_code.co_flags & inspect.CO_OPTIMIZED:
+                    self._library_names.add(get_library_name(name))
                 if self._modules.is_script(name):
                     self._whole_script_names.add(name)
 
@@ -154,7 +184,12 @@ class _ProgramCollector:
         imports = self._top_level_imports.setdefault(source.name, set())
         if source.file_name and b"__file__" in content:
             self._file_names[source.name] = source.file_name
-        for statement in ast.parse(content).body:
+        tree = ast.parse(content)
+        if source.name in self._modules.imported_sources:
+            self._dependent_definitions += ModuleDefinitions(
+                tree, sys.modules[source.name], self._modules.is_own
+            ).list_dependent_variables()
+        for statement in tree.body:
             if (
                 isinstance(statement, ast.If)
                 and ast.unparse(statement.test) == "__name__ == '__main__'"
@@ -172,7 +207,10 @@ class _ProgramCollector:
 
     def _add_read_names(self, code: types.CodeType) -> None:
         for nested_code in list_nested_code(code):
-            self._read_names.update(list_read_names(nested_code))
+            names = set(list_read_names(nested_code))
+            self._read_names |= names
+            if nested_code.co_flags & inspect.CO_OPTIMIZED:
+                self._function_names |= names
             self._texts.update(list_texts(nested_code))
 
     def _can_read(self, name: str) -> bool:
@@ -206,6 +244,8 @@ class _ProgramCollector:
             | (self._sources.keys() & self._modules.imported_sources)
         ):
             self._add_variables(module_name)
+        self._add_library_variables()
+        self._add_settings()
         if "__subclasses__" in self._read_names:
             for base in list(self._classes.values()):
                 subclasses: list[type] = type.__subclasses__(base)
@@ -214,6 +254,26 @@ class _ProgramCollector:
                         self._subclasses.append(subclass)
                         self._add_value(None, subclass)
         return sum(map(len, collections)) > initial_count
+
+    def _add_library_variables(self) -> None:
+        variables = self._changes.variables.keys() - self._examined_variables
+        if not variables:
+            return
+        library_names = list_dependencies(
+            name for name in self._library_names if not self._modules.is_own(name)
+        )
+        for variable in sorted(variables, key=str):
+            if get_library_name(variable.module_name) in library_names:
+                self._examined_variables.add(variable)
+                self._add_variable(variable)
+                if not self._changes.variables[variable]:
+                    self._errors.pop(variable, None)
+
+    def _add_settings(self) -> None:
+        for key in sorted(self._changes.setting_keys - self._settings.keys()):
+            if key[0] != "locale" or self._function_names & _LOCALE_NAMES:
+                self._settings[key] = SETTINGS[key].get_value(sys.modules[key[0]])
+                self._add_value(None, self._settings[key])
 
     def _add_variables(self, module_name: str) -> None:
         is_script = self._modules.is_script(module_name)
@@ -299,6 +359,33 @@ class _ProgramCollector:
             )
             yield name
 
+    def _copy_definitions(self, max_bytes: int) -> dict[tuple[str, str], bytes]:
+        """A worker that needs an omitted copy fails with the definition's name."""
+        contents = {}
+        for variable in sorted(
+            self._examined_variables.intersection(self._dependent_definitions), key=str
+        ):
+            pickler = ValuePickler(
+                self._modules.is_own, self._modules.is_script, copied_variable=variable
+            )
+            with contextlib.suppress(Exception):
+                content = pickler.dump_value(variable.get_value())
+                if len(content) < max_bytes:
+                    contents[variable.module_name, str(variable.steps[0])] = content
+                    max_bytes -= len(content)
+        return contents
+
+    def _list_required_lines(self) -> dict[str, list[int]]:
+        return {
+            module_name: [
+                call.line_number
+                for call in calls
+                if call.path[0] in self._function_names
+            ]
+            for module_name, calls in sorted(self._changes.opaque_calls.items())
+            if module_name in self._sources
+        }
+
     def create_files(self) -> dict[str, bytes]:
         groups: list[VariableGroup] = [
             {
@@ -332,6 +419,24 @@ class _ProgramCollector:
                 self._modules.imported_sources.keys() - self._sources.keys()
             ),
             "file_names": dict(sorted(self._file_names.items())),
+            "required_line_numbers": self._list_required_lines(),
+            "definitions": self._copy_definitions(
+                (
+                    MAX_ARCHIVE_BYTES
+                    - total_bytes
+                    - sum(map(len, self._contents.values()))
+                )
+                // 2
+            ),
+            "environment": get_changed_environment(
+                self._changes.environment_names & self._function_names
+                if self._function_names & {"environ", "getenv"}
+                else ()
+            ),
+            "settings": {
+                key: self._create_pickler().dump_value(value)
+                for key, value in sorted(self._settings.items())
+            },
             "decimal_context": decimal_context,
             "groups": groups,
         }

@@ -14,6 +14,7 @@ import hashlib
 import importlib
 import importlib.machinery
 import io
+import os
 import sys
 import types
 from collections.abc import Iterator
@@ -21,7 +22,8 @@ from pathlib import Path
 from typing import Any, TypedDict
 
 from .pickling import ValuePickler, ValueUnpickler
-from .variables import UnavailableValue, UnavailableValueError, Variable
+from .settings import restore_setting
+from .variables import Step, UnavailableValue, UnavailableValueError, Variable
 
 MANIFEST_NAME = "program.pickle"
 _RECOVERY_NAME = "__spotline_recover__"
@@ -32,7 +34,7 @@ _SUBCLASSES: list[type] = []
 class VariableGroup(TypedDict):
     """Variables whose values share objects, and so are compared and assigned together."""
 
-    variables: list[tuple[str, tuple[str | int, ...]]]
+    variables: list[tuple[str, tuple[Step, ...]]]
     # The pickle of a list of classes to keep alive and the list of values, or why it is absent.
     content: bytes | str
     # The SHA-256 of that pickle, or None if the values cannot be pickled.
@@ -47,6 +49,13 @@ class Manifest(TypedDict):
     unsent_names: list[str]
     # The client's `__file__` of each module that reads it.
     file_names: dict[str, str]
+    # By module, the lines that set a library's state that is not sent, and so must succeed.
+    required_line_numbers: dict[str, list[int]]
+    # By module and name, the pickles of the definitions that the import may not reproduce.
+    definitions: dict[tuple[str, str], bytes]
+    # What the program has changed of `os.environ`, and the pickled values of `settings.SETTINGS`.
+    environment: dict[str, str]
+    settings: dict[tuple[str, str], bytes]
     decimal_context: decimal.Context
     # The values of the last group end with the function.
     groups: list[VariableGroup]
@@ -56,7 +65,7 @@ def _list_variables(group: VariableGroup) -> list[Variable]:
     return [Variable(*fields) for fields in group["variables"]]
 
 
-def _list_bound_names(node: ast.AST) -> Iterator[str]:
+def list_bound_names(node: ast.AST) -> Iterator[str]:
     match node:
         case ast.FunctionDef() | ast.AsyncFunctionDef() | ast.ClassDef():
             yield node.name
@@ -68,17 +77,7 @@ def _list_bound_names(node: ast.AST) -> Iterator[str]:
             pass
         case _:
             for child in ast.iter_child_nodes(node):
-                yield from _list_bound_names(child)
-
-
-def _list_modified_names(statement: ast.stmt) -> Iterator[str]:
-    """Yields `name` of each target such as `name[key]` or `name.attribute`."""
-    for node in ast.iter_child_nodes(statement):
-        if isinstance(getattr(node, "ctx", None), ast.Store):
-            while isinstance(node, ast.Subscript | ast.Attribute):
-                node = node.value
-            if isinstance(node, ast.Name):
-                yield node.id
+                yield from list_bound_names(child)
 
 
 def _add_recovery(statement: ast.stmt, class_names: tuple[str, ...] = ()) -> ast.stmt:
@@ -91,10 +90,7 @@ def _add_recovery(statement: ast.stmt, class_names: tuple[str, ...] = ()) -> ast
                 _add_recovery(child, (*class_names, statement.name))
                 for child in statement.body
             ]
-    call = (
-        f"{_RECOVERY_NAME}({class_names}, {list(_list_bound_names(statement))},"
-        f" {list(_list_modified_names(statement))})"
-    )
+    call = f"{_RECOVERY_NAME}({class_names}, {list(list_bound_names(statement))})"
     (guard,) = ast.parse(
         f"try: pass\nexcept BaseException:\n if not {call}: raise"
     ).body
@@ -131,6 +127,7 @@ class _Program:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._restored_definitions: set[Variable] = set()
         self.manifest: Manifest = _load_pickle((directory / MANIFEST_NAME).read_bytes())
         self._groups_by_variable = {
             variable: group
@@ -141,7 +138,7 @@ class _Program:
     def find_spec(
         self, name: str, path: Any, target: Any = None
     ) -> importlib.machinery.ModuleSpec | None:
-        spec = importlib.machinery.PathFinder.find_spec(name, path, target)
+        spec = self._find_preferred_spec(name, path)
         if spec is None or spec.origin is None:
             return None
         if name in self.manifest["unsent_names"]:
@@ -155,41 +152,65 @@ class _Program:
         spec.loader = _SentModuleLoader(name, spec.origin, self)
         return spec
 
-    def recover_statement(
-        self, class_names: tuple[str, ...], names: list[str], modified_names: list[str]
-    ) -> bool:
+    def _find_preferred_spec(
+        self, name: str, path: Any
+    ) -> importlib.machinery.ModuleSpec | None:
+        """On a shared volume, `sys.path` can lead to the client's files, which can have changed."""
+        find_spec = importlib.machinery.PathFinder.find_spec
+        spec = find_spec(name, path)
+        # A function can put side files first, for a module that the client has not imported.
+        if (
+            spec
+            and spec.origin
+            and name not in self.manifest["imported_names"]
+            and Path(spec.origin).absolute().is_relative_to(self._directory.parent)
+        ):
+            return spec
+        package_directory = self._directory.joinpath(*name.split(".")[:-1])
+        return find_spec(name, [str(package_directory)]) or spec
+
+    def recover_statement(self, class_names: tuple[str, ...], names: list[str]) -> bool:
         """Binds the `names` of the caller's statement, which has failed here but not in the client.
 
-        It can need a library, a file or an environment variable that only the client has. Returns
-        False for a statement that has no result but its side effect.
+        It can need a library, a file or an environment variable that only the client has.
+        `load_function` later assigns what else it has changed. Returns False if it cannot.
         """
-        error = sys.exception()
+        _, error, traceback = sys.exc_info()
         frame = sys._getframe(1)
-        if not names and not isinstance(error, UnavailableValueError):
-            # `load_function` later assigns the client's value of the whole variable.
-            return bool(modified_names) and all(
-                self._is_compared(frame.f_globals, name) for name in modified_names
-            )
+        module_name = frame.f_globals["__name__"]
+        line_numbers = self.manifest["required_line_numbers"].get(module_name, [])
+        if (
+            traceback
+            and traceback.tb_lineno in line_numbers
+            and not isinstance(error, UnavailableValueError)
+        ):
+            return False
         for name in names:
-            variable = Variable(frame.f_globals["__name__"], (*class_names, name))
+            variable = Variable(module_name, (*class_names, name))
             try:
-                group = self._groups_by_variable[variable]
-                value = _load_values(group)[_list_variables(group).index(variable)]
+                value = self._load_variable(variable)
             except (Exception, UnavailableValueError):  # noqa: BLE001
                 if class_names:
                     return False
                 value = UnavailableValue(variable, f"its statement raised {error!r}")
             frame.f_locals[name] = value
+        if not names:
+            print(
+                f"Skipped a statement of {module_name} at line {frame.f_lineno}: {error!r}"
+            )
         return True
 
-    def _is_compared(self, namespace: dict[str, Any], name: str) -> bool:
-        """Returns False for a library's module or definition, whose state is not sent."""
-        value = namespace.get(name)
-        if isinstance(value, types.ModuleType):
-            return self._is_own(value.__name__)
-        if isinstance(value, type | types.FunctionType):
-            return self._is_own(value.__module__)
-        return Variable(namespace["__name__"], (name,)) in self._groups_by_variable
+    def _load_variable(self, variable: Variable) -> Any:
+        if content := self._find_definition(variable):
+            value = _load_pickle(content)
+            self._restored_definitions.add(variable)
+            return value
+        group = self._groups_by_variable[variable]
+        return _load_values(group)[_list_variables(group).index(variable)]
+
+    def _find_definition(self, variable: Variable) -> bytes | None:
+        name = ".".join(map(str, variable.steps))
+        return self.manifest["definitions"].get((variable.module_name, name))
 
     def _is_own(self, module_name: str) -> bool:
         return module_name in self.manifest["imported_names"] or self._is_script(
@@ -213,26 +234,90 @@ class _Program:
             sys.modules[name] = types.ModuleType(name)
             sys.modules[name].__package__ = package
         sys.meta_path.insert(0, self)
+        os.environ.update(self.manifest["environment"])
         for name in self.manifest["imported_names"]:
             importlib.import_module(name)
         decimal.setcontext(self.manifest["decimal_context"])
+        os.environ.update(self.manifest["environment"])
+        for key, content in self.manifest["settings"].items():
+            restore_setting(key, functools.partial(_load_pickle, content))
+        self._import_changed_libraries()
         *groups, function_group = self.manifest["groups"]
-        has_changes = bool(function_group["variables"])
-        has_new_failure = True
-        # Other variables can refer to a definition that has become unavailable.
-        while has_new_failure:
+        has_changes = self._replace_changed_wrappers() or bool(
+            function_group["variables"]
+        )
+        has_new_definition = True
+        # Other variables can refer to a definition that has been replaced.
+        while has_new_definition:
             changed_groups = [
                 group for group in groups if not self._is_unchanged(group)
             ]
             has_changes |= bool(changed_groups)
-            has_new_failure = False
+            has_new_definition = False
             for group in changed_groups:
-                has_new_failure |= _assign_values(group, _load_available_values(group))
+                has_new_definition |= self._assign_values(
+                    group, _load_available_values(group)
+                )
         *values, function = _load_values(function_group)
-        _assign_values(function_group, values)
+        self._assign_values(function_group, values)
         if has_changes:
             self._clear_caches()
         return function
+
+    def _import_changed_libraries(self) -> None:
+        for name in sorted(
+            {variable.module_name for variable in self._groups_by_variable}
+        ):
+            with contextlib.suppress(ImportError):
+                importlib.import_module(name)
+
+    def _replace_changed_wrappers(self) -> bool:
+        """No variable has the arguments that a library's decorator has kept."""
+        has_changes = False
+        for (module_name, name), content in self.manifest["definitions"].items():
+            variable = Variable(module_name, (name,))
+            with contextlib.suppress(Exception, UnavailableValueError):
+                value = variable.get_value()
+                if type(value) is types.FunctionType and not self._is_own(
+                    value.__globals__["__name__"]
+                ):
+                    pickler = ValuePickler(
+                        self._is_own, self._is_script, copied_variable=variable
+                    )
+                    if pickler.dump_value(value) != content:
+                        variable.set_value(_load_pickle(content))
+                        has_changes = True
+        return has_changes
+
+    def _assign_values(self, group: VariableGroup, values: list[Any]) -> bool:
+        """Returns whether it has replaced a function or a class."""
+        has_new_definition = False
+        for variable, value in zip(_list_variables(group), values, strict=True):
+            # The worker can lack a library.
+            if variable.module_name in sys.modules:
+                try:
+                    variable.set_value(value)
+                except (Exception, UnavailableValueError) as error:  # noqa: BLE001
+                    has_new_definition |= self._replace_definition(variable, error)
+        return has_new_definition
+
+    def _replace_definition(self, variable: Variable, error: BaseException) -> bool:
+        """The import has defined another function or class than the client has."""
+        definition = Variable(variable.module_name, variable.steps[:1])
+        namespace = vars(sys.modules[variable.module_name])
+        if (
+            definition in self._restored_definitions
+            or type(namespace.get(str(variable.steps[0]))) is UnavailableValue
+        ):
+            return False
+        value: Any = UnavailableValue(
+            variable, f"it differs from the import's ({error})"
+        )
+        if self._find_definition(definition):
+            with contextlib.suppress(Exception, UnavailableValueError):
+                value = self._load_variable(definition)
+        definition.set_value(value)
+        return True
 
     def _clear_caches(self) -> None:
         """The imports can have cached results of the values that have been replaced since."""
@@ -264,30 +349,6 @@ def _load_available_values(group: VariableGroup) -> list[Any]:
             UnavailableValue(variable, str(error))
             for variable in _list_variables(group)
         ]
-
-
-def _assign_values(group: VariableGroup, values: list[Any]) -> bool:
-    """Returns whether a function or class has become unavailable."""
-    has_new_failure = False
-    for variable, value in zip(_list_variables(group), values, strict=True):
-        try:
-            variable.set_value(value)
-        except (Exception, UnavailableValueError) as error:  # noqa: BLE001
-            # The import has defined another function or class than the client has.
-            definition = Variable(variable.module_name, variable.steps[:1])
-            if (
-                type(
-                    vars(sys.modules[variable.module_name]).get(str(variable.steps[0]))
-                )
-                is not UnavailableValue
-            ):
-                definition.set_value(
-                    UnavailableValue(
-                        variable, f"it differs from the import's ({error})"
-                    )
-                )
-                has_new_failure = True
-    return has_new_failure
 
 
 def load_function() -> Any:

@@ -12,6 +12,7 @@ import io
 import os
 import pickle
 import random
+import re
 import sys
 import threading
 import types
@@ -27,6 +28,8 @@ _FULL_REDUCTION_LENGTH = 6
 _SCALAR_TYPES = frozenset({types.NoneType, bool, int, float})
 _ATOMIC_TYPES = _SCALAR_TYPES | {str, bytes}
 _MAX_SORT_KEY_LENGTH = 100
+# pydantic's schemas refer to a class as `NAME:ADDRESS`.
+_CLASS_ADDRESS = re.compile(r"(?<=[\w\]]:)[1-9][0-9]{6,15}(?![0-9])")
 _LOCK_FACTORIES: dict[type, Any] = {
     type(create()): create for create in (threading.Lock, threading.RLock)
 }
@@ -153,7 +156,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Pickles one value, and records what it refers to.
 
     `is_own` tells whether a module is the program's, and `is_script` whether a worker cannot
-    import it. The caller registers the latter with cloudpickle.
+    import it. The caller registers the latter with cloudpickle. The function or class in
+    `copied_variable` is a value too, with the definitions inside it.
     """
 
     def __init__(
@@ -162,12 +166,15 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_script: Callable[[str], bool],
         *,
         accepts_locks: bool = True,
+        copied_variable: Variable | None = None,
     ) -> None:
         self._buffer = io.BytesIO()
         super().__init__(self._buffer)
         self._is_own = is_own
         self._is_script = is_script
         self._accepts_locks = accepts_locks
+        self._copied_variable = copied_variable
+        self._class_numbers_by_id: dict[int, int] = {}
         self._substitutes: dict[int, Any] = {
             id(vars(sys.modules[module_name]).get(name)): _Call(
                 _get_attribute, module_name, name
@@ -199,6 +206,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return None
         # Whether equal strings are one object depends on whether bytecode was cached.
         if value_type is str:
+            if ":" in value:
+                value = _CLASS_ADDRESS.sub(self._replace_address, value)
             return self.texts.setdefault(value, value)
         if value_type is bytes:
             return self._byte_strings.setdefault(value, value)
@@ -215,6 +224,23 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 id(value), _Call(value_type, _sort_elements(value))
             )
         return None
+
+    def _replace_address(self, match: re.Match[str]) -> str:
+        address = int(match[0])
+        if address not in self._class_ids:
+            return match[0]
+        numbers = self._class_numbers_by_id
+        return str(numbers.setdefault(address, len(numbers)))
+
+    @functools.cached_property
+    def _class_ids(self) -> set[int]:
+        class_ids = set()
+        classes: list[type] = [object]
+        while classes:
+            if id(base := classes.pop()) not in class_ids:
+                class_ids.add(id(base))
+                classes += type.__subclasses__(base)
+        return class_ids
 
     def reducer_override(self, value: Any) -> Any:
         if type(value) is types.CodeType:
@@ -271,7 +297,11 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _find_importable_definition(self, value: Any) -> Variable | None:
         """Returns the variable in which the import of a sent module defines `value`."""
         definition = find_definition(value)
-        if not definition or not self._is_own(definition.module_name):
+        if (
+            not definition
+            or not self._is_own(definition.module_name)
+            or self._is_copied(value)
+        ):
             return None
         # A script's decorator can have replaced the definition.
         code_module_name = getattr(value, "__globals__", {}).get(
@@ -281,6 +311,12 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             code_module_name
         )
         return None if is_script else definition
+
+    def _is_copied(self, value: Any) -> bool:
+        definition = find_definition(value) if self._copied_variable else None
+        return definition is not None and self._copied_variable == Variable(
+            definition.module_name, definition.steps[:1]
+        )
 
     def _reduce_callable(self, value: Any) -> Any:
         reduction: Any
@@ -302,10 +338,13 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._complete_reduction(
                 value, reduction[0], reduction[1], state, _fill_wrapper
             )
-        if type(value) is types.FunctionType and self._is_own(
-            value.__globals__.get("__name__", "")
+        if type(value) is types.FunctionType and (
+            self._is_own(value.__globals__.get("__name__", ""))
+            or self._is_copied(value)
         ):
             reduction = self._dynamic_function_reduce(value)
+        elif isinstance(value, type) and self._is_copied(value):
+            reduction = cloudpickle.cloudpickle._dynamic_class_reduce(value)
         else:
             reduction = super().reducer_override(value)
         if reduction is NotImplemented or len(reduction) < _FULL_REDUCTION_LENGTH:

@@ -1,6 +1,7 @@
 """The state of a class, module or function that is no ordinary attribute."""
 
 import abc
+import collections
 import contextlib
 import enum
 import types
@@ -9,10 +10,12 @@ from typing import Any, NamedTuple
 
 REGISTRY_STEP = "<registry>"
 NAMES_STEP = "<names>"
+CONTENT_STEP = "<content>"
 _BASES_STEP = "<bases>"
 _MEMBERS_STEP = "<members>"
 _VIRTUAL_SUBCLASSES_STEP = "<virtual subclasses>"
 CLASS_STEPS = (_BASES_STEP, _MEMBERS_STEP, _VIRTUAL_SUBCLASSES_STEP)
+CONTAINER_TYPES = (dict, list, set, collections.defaultdict, collections.OrderedDict)
 
 
 class Accessor(NamedTuple):
@@ -105,7 +108,14 @@ def _register_virtual_subclasses(owner: abc.ABCMeta, subclasses: set[type]) -> N
         abc.ABCMeta.register(owner, subclass)
 
 
-ACCESSORS: dict[str | int, Accessor] = {
+def _replace_content(container: Any, content: Any) -> None:
+    """A library's other modules can refer to `container`."""
+    container.clear()
+    (container.extend if isinstance(container, list) else container.update)(content)
+
+
+ACCESSORS: dict[str, Accessor] = {
+    CONTENT_STEP: Accessor(lambda owner: owner.copy(), _replace_content),
     REGISTRY_STEP: Accessor(
         lambda owner: dict(owner.registry), register_implementations
     ),

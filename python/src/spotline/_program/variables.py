@@ -2,6 +2,7 @@
 
 import dataclasses
 import enum
+import functools
 import sys
 import types
 from collections.abc import Callable, Iterator
@@ -9,38 +10,51 @@ from typing import Any, NoReturn
 
 from .structure import ACCESSORS, REGISTRY_STEP, is_internal_name, list_class_steps
 
+# An attribute's name, a key of `ACCESSORS`, a cell's index, or a mapping's key in a tuple.
+Step = str | int | tuple[str]
+
+
+def apply_step(owner: Any, step: Step) -> Any:
+    if isinstance(step, int):
+        return owner.__closure__[step].cell_contents
+    if isinstance(step, tuple):
+        # A defaultdict would add the key.
+        if step[0] not in owner:
+            raise KeyError(*step)
+        return owner[step[0]]
+    if step in ACCESSORS:
+        return ACCESSORS[step].get_value(owner)
+    if isinstance(owner, type | types.ModuleType):
+        return vars(owner)[step]
+    return getattr(owner, step)
+
 
 @dataclasses.dataclass(frozen=True)
 class Variable:
-    """A path from a module. A step is an attribute's name, a cell's index or a key of `ACCESSORS`."""
+    """A path from a module."""
 
     module_name: str
-    steps: tuple[str | int, ...]
+    steps: tuple[Step, ...]
 
     def __str__(self) -> str:
-        return ".".join([self.module_name, *map(str, self.steps)])
+        return self.module_name + "".join(
+            str(list(step)) if isinstance(step, tuple) else f".{step}"
+            for step in self.steps
+        )
 
-    def create_child(self, step: str | int) -> "Variable":
+    def create_child(self, step: Step) -> "Variable":
         return Variable(self.module_name, (*self.steps, step))
 
     def get_value(self) -> Any:
-        value: Any = sys.modules[self.module_name]
-        for step in self.steps:
-            if isinstance(step, int):
-                value = value.__closure__[step].cell_contents
-            elif step in ACCESSORS:
-                value = ACCESSORS[step].get_value(value)
-            elif isinstance(value, type | types.ModuleType):
-                value = vars(value)[step]
-            else:
-                value = getattr(value, step)
-        return value
+        return functools.reduce(apply_step, self.steps, sys.modules[self.module_name])
 
     def set_value(self, value: Any) -> None:
         owner = Variable(self.module_name, self.steps[:-1]).get_value()
         step = self.steps[-1]
         if isinstance(step, int):
             owner.__closure__[step].cell_contents = value
+        elif isinstance(step, tuple):
+            owner[step[0]] = value
         elif step in ACCESSORS:
             ACCESSORS[step].set_value(owner, value)
         else:

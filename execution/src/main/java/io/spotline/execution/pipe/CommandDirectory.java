@@ -264,6 +264,13 @@ final class CommandDirectory implements Closeable {
                         versions.put(path, version);
                         return FileVisitResult.CONTINUE;
                     }
+
+                    @Override
+                    public FileVisitResult visitFileFailed(Path path, IOException unused) {
+                        // A path that is too long or unreadable counts as changed.
+                        versions.put(path, new Object());
+                        return FileVisitResult.CONTINUE;
+                    }
                 };
         Files.walkFileTree(workingDirectory, visitor);
         if (packedEnvironment != null) {

@@ -40,6 +40,7 @@ PICKLE_PREFIX = "cloudpickle/"
 PROGRAM_DIRECTORY = ".spotline_program"
 NUMBER_BYTES = 8
 LOAD_SEED = 0
+PR_SET_CHILD_SUBREAPER = 36
 
 # A marker, whether a signal can have shortened the result, whether the process accepts another
 # batch, and the CPU seconds so far.
@@ -157,6 +158,35 @@ def list_threads() -> set[str]:
     return thread_ids
 
 
+def adopt_orphans() -> None:
+    """The processes that a batch leaves then become children of this one."""
+    with contextlib.suppress(ImportError):
+        ctypes = importlib.import_module("ctypes")
+        ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+
+
+def list_children() -> set[int]:
+    # A kernel can lack this file.
+    with contextlib.suppress(FileNotFoundError):
+        path = pathlib.Path("/proc/thread-self/children")
+        return set(map(int, path.read_text().split()))
+    return set()
+
+
+def end_orphans(excluded_pids: set[int]) -> None:
+    """Spares a process that has called setsid, as the worker does for a command."""
+    spared_pids = set(excluded_pids)
+    # The children of a killed process are the next orphans.
+    while pids := list_children() - spared_pids:
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError, ChildProcessError):
+                is_detached = os.getsid(pid) != os.getsid(0)
+                if not is_detached:
+                    os.kill(pid, signal.SIGKILL)
+                os.waitpid(pid, os.WNOHANG if is_detached else 0)
+        spared_pids |= pids
+
+
 def list_file_offsets() -> dict[int, int]:
     """A child shares the offsets of open files, so the parent restores them."""
     offsets = {}
@@ -254,6 +284,8 @@ class Runner:
             )
             self.write_status(self.run_batch(is_first=False), accepts_batch=False)
         is_first = True
+        adopt_orphans()
+        load_children = list_children()
         while self.can_fork:
             pid = self.fork_batch()
             if pid == 0:
@@ -262,6 +294,7 @@ class Runner:
             if status not in (FINISHED_STATUS, SIGNAL_SENSITIVE_STATUS):
                 exit_like_child(status)
             is_first = False
+            end_orphans(load_children)
             for descriptor, offset in self.file_offsets.items():
                 os.lseek(descriptor, offset, os.SEEK_SET)
             self.write_status(

@@ -1,0 +1,142 @@
+"""The assignments and calls in source code that can change an existing object."""
+
+import ast
+import dataclasses
+import functools
+import warnings
+from collections.abc import Iterator
+
+from spotline._program.structure import CONTENT_STEP
+from spotline._program.variables import Step
+
+# A name, and the steps from its value.
+Path = tuple[Step, ...]
+
+_MUTATING_METHOD_NAMES = {
+    *("add", "append", "clear", "discard", "extend", "insert"),
+    *("pop", "remove", "reverse", "setdefault", "sort", "update"),
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class Call:
+    path: Path
+    line_number: int
+    # It has arguments, and its result is unused.
+    is_procedure: bool
+
+
+@dataclasses.dataclass
+class SourceWrites:
+    # Each target, and the names in its statement.
+    targets: list[tuple[Path, set[str]]] = dataclasses.field(default_factory=list)
+    calls: list[Call] = dataclasses.field(default_factory=list)
+    # The dotted name that an import statement of any scope binds to each name.
+    imports: dict[str, str] = dataclasses.field(default_factory=dict)
+
+
+def convert_path(node: ast.expr) -> Path:
+    """Returns an empty path unless `node` starts with a name. A computed key ends it."""
+    match node:
+        case ast.Name(id=name):
+            return (name,)
+        case ast.Attribute(value=base, attr=name):
+            return _extend_path(convert_path(base), name)
+        case ast.Subscript(value=base, slice=ast.Constant(value=str(key))):
+            return _extend_path(convert_path(base), (key,))
+        case ast.Subscript(value=base):
+            return _extend_path(convert_path(base), CONTENT_STEP)
+    return ()
+
+
+def _extend_path(path: Path, step: Step) -> Path:
+    return (*path, step) if path and path[-1] != CONTENT_STEP else path
+
+
+def _list_targets(node: ast.AST, global_names: set[str]) -> Iterator[Path]:
+    match node:
+        case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
+            yield convert_path(node)
+        case ast.Subscript(ctx=ast.Del(), value=base):
+            yield _extend_path(convert_path(base), CONTENT_STEP)
+        case ast.Name(ctx=ast.Store(), id=name) if name in global_names:
+            yield (name,)
+        case ast.Call(
+            func=ast.Name(id="setattr"), args=[base, ast.Constant(value=str(name)), _]
+        ):
+            yield _extend_path(convert_path(base), name)
+        case ast.Call(func=ast.Attribute(value=base, attr=name)) if (
+            name in _MUTATING_METHOD_NAMES
+        ):
+            path = convert_path(base)
+            yield _extend_path(path, CONTENT_STEP)
+            # A mapping such as `os.environ` is not sent as a whole.
+            yield from (_extend_path(path, (key,)) for key in _list_keys(name, node))
+
+
+def _list_keys(method_name: str, call: ast.Call) -> Iterator[str]:
+    keys: list[ast.expr | None] = []
+    match method_name, call.args:
+        case "update", [ast.Dict() as items]:
+            keys = items.keys
+        case "setdefault", [key, _]:
+            keys = [key]
+    yield from (str(key.value) for key in keys if isinstance(key, ast.Constant))
+    yield from (keyword.arg for keyword in call.keywords if keyword.arg)
+
+
+@functools.lru_cache(maxsize=4096)
+def find_writes(source: str | bytes) -> SourceWrites:
+    writes = SourceWrites()
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            nodes = list(ast.walk(ast.parse(source)))
+    except (SyntaxError, ValueError):
+        # A notebook keeps its invalid cells.
+        return writes
+    global_names = {
+        name for node in nodes if isinstance(node, ast.Global) for name in node.names
+    }
+    for node in nodes:
+        match node:
+            case ast.Import(names=aliases):
+                for alias in aliases:
+                    package_name = alias.name.partition(".")[0]
+                    writes.imports[alias.asname or package_name] = (
+                        alias.name if alias.asname else package_name
+                    )
+            case ast.ImportFrom(level=0, module=module_name, names=aliases):
+                for alias in aliases:
+                    writes.imports[alias.asname or alias.name] = (
+                        f"{module_name}.{alias.name}"
+                    )
+            case (
+                ast.Assign()
+                | ast.AugAssign()
+                | ast.AnnAssign()
+                | ast.Delete()
+                | ast.Expr()
+                | ast.Return()
+            ):
+                _add_statement(writes, node, global_names)
+    return writes
+
+
+def _add_statement(
+    writes: SourceWrites, statement: ast.stmt, global_names: set[str]
+) -> None:
+    nodes = list(ast.walk(statement))
+    names = {node.id for node in nodes if isinstance(node, ast.Name)}
+    for node in nodes:
+        writes.targets += [
+            (path, names) for path in _list_targets(node, global_names) if path
+        ]
+        if isinstance(node, ast.Call) and (path := convert_path(node.func)):
+            is_procedure = isinstance(statement, ast.Expr) and statement.value is node
+            writes.calls.append(
+                Call(
+                    path,
+                    statement.lineno,
+                    is_procedure and bool(node.args or node.keywords),
+                )
+            )
