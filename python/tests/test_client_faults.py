@@ -336,7 +336,7 @@ def test_key_depends_on_the_directory_only_through_relative_paths(
 
     for name in ("first", "second"):
         (tmp_path / name).mkdir()
-        (tmp_path / name / "a.csv").write_text(f"name\n{name}\n")
+        (tmp_path / name / "a.csv").write_text(f"length\n{len(name)}\n")
 
     first, second = submit_twice(f"read_csv('{tmp_path}/first/a.csv')")
     assert (second.returncode, second.stdout) == (0, first.stdout), second.stderr
