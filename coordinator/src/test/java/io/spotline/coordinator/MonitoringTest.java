@@ -252,4 +252,21 @@ class MonitoringTest extends SingleMemberFixture {
                                 .filter(metric -> !metric.equals("spotline_job_deadline_at_risk"))
                                 .toList());
     }
+
+    @Test
+    void postsTheStallUnderALeaderThatCannotReadTheDecisionLog() throws Exception {
+        String jobId = group.submitJob("a");
+        try (Receiver receiver = new Receiver(LONG_STALL_TIME)) {
+            group.stopMember(0);
+            group.webhook =
+                    group.webhook.map(
+                            webhook -> new WebhookConfig(webhook.url(), Duration.ofSeconds(1)));
+            group.store.isDown = true;
+
+            group.startMember(0);
+
+            assertThat(receiver.awaitJobIds(1)).containsExactly(jobId);
+            assertThat(receiver.acceptedJobs.getFirst().getState()).isEqualTo("stalled");
+        }
+    }
 }

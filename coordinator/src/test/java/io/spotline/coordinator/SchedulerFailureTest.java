@@ -14,10 +14,15 @@ import io.spotline.scheduler.SchedulerCommand;
 import io.spotline.scheduler.SchedulerEvent;
 import io.spotline.scheduler.cluster.ClusterScheduler;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A job that makes every scheduler throw does not block the other jobs. */
@@ -66,6 +71,57 @@ class SchedulerFailureTest extends SingleMemberFixture {
                 .containsExactly(exclusion.getBranchFailed().getFailure());
     }
 
+    @Test
+    void reportsTheShortageOfWorkersBeforeTheSchedulerHasLearnedOfIt() throws Exception {
+        String jobId = group.submitJob("a");
+        group.stopMember(0);
+        group.schedulerFactory =
+                config ->
+                        filterEvents(
+                                new ClusterScheduler(config),
+                                event -> !(event instanceof SchedulerEvent.WorkerLost));
+        group.startAllMembers();
+        try (ScriptedWorker _ = connectToLeader(group, createRegistration(1))) {
+            waitUntil(
+                    "the job runs", () -> group.getJob(jobId).getState().equals(JobStates.RUNNING));
+        }
+
+        waitUntil(
+                "the job stalls", () -> group.getJob(jobId).getStallReason().contains("0 workers"));
+    }
+
+    /** The reports that arrived during the pause are still in the sockets. */
+    @Test
+    void schedulesOnlyAfterTheReadDelayOfAPauseWithinABatchOfEvents() throws Exception {
+        CompletableFuture<Long> pauseEndNanos = new CompletableFuture<>();
+        CompletableFuture<Duration> delay = new CompletableFuture<>();
+        group.stopMember(0);
+        group.schedulerFactory =
+                config ->
+                        interceptCalls(
+                                new ClusterScheduler(config),
+                                (methodName, arguments) -> {
+                                    if (methodName.equals("schedule") && pauseEndNanos.isDone()) {
+                                        delay.complete(
+                                                Duration.ofNanos(
+                                                        System.nanoTime() - pauseEndNanos.join()));
+                                    } else if (methodName.equals("handleEvent")
+                                            && arguments[1]
+                                                    instanceof SchedulerEvent.WorkerRegistered) {
+                                        new CompletableFuture<>()
+                                                .completeOnTimeout("", 1, TimeUnit.SECONDS)
+                                                .join();
+                                        pauseEndNanos.complete(System.nanoTime());
+                                    }
+                                    return true;
+                                });
+        group.startAllMembers();
+
+        try (ScriptedWorker _ = connectToLeader(group, createRegistration(1))) {
+            assertThat(delay.get(1, TimeUnit.MINUTES)).isGreaterThan(Duration.ofMillis(200));
+        }
+    }
+
     /** The scheduler only proposes {@code record}, once. */
     private static Scheduler createSchedulerWithoutReports(MetadataRecord record) {
         AtomicBoolean hasProposed = new AtomicBoolean();
@@ -90,20 +146,37 @@ class SchedulerFailureTest extends SingleMemberFixture {
     }
 
     private Scheduler injectFailure(Scheduler scheduler, String jobId) {
+        return filterEvents(
+                scheduler,
+                event -> {
+                    if (event instanceof SchedulerEvent.RecordCommitted(var record)
+                            && record.hasJobSubmitted()
+                            && Identifiers.formatId(record.getJobId()).equals(jobId)) {
+                        failureCount.incrementAndGet();
+                        throw new IllegalStateException("injected failure");
+                    }
+                    return true;
+                });
+    }
+
+    private static Scheduler filterEvents(Scheduler scheduler, Predicate<SchedulerEvent> filter) {
+        return interceptCalls(
+                scheduler,
+                (methodName, arguments) ->
+                        !methodName.equals("handleEvent")
+                                || filter.test((SchedulerEvent) arguments[1]));
+    }
+
+    /** Drops the calls for which {@code filter} returns false. */
+    private static Scheduler interceptCalls(
+            Scheduler scheduler, BiPredicate<String, Object[]> filter) {
         return (Scheduler)
                 Proxy.newProxyInstance(
                         Scheduler.class.getClassLoader(),
                         new Class<?>[] {Scheduler.class},
-                        (_, method, arguments) -> {
-                            if (method.getName().equals("handleEvent")
-                                    && arguments[1]
-                                            instanceof SchedulerEvent.RecordCommitted(var record)
-                                    && record.hasJobSubmitted()
-                                    && Identifiers.formatId(record.getJobId()).equals(jobId)) {
-                                failureCount.incrementAndGet();
-                                throw new IllegalStateException("injected failure");
-                            }
-                            return method.invoke(scheduler, arguments);
-                        });
+                        (_, method, arguments) ->
+                                filter.test(method.getName(), arguments)
+                                        ? method.invoke(scheduler, arguments)
+                                        : null);
     }
 }

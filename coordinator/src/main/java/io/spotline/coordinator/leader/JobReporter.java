@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Creates reports and logs from the local state, which the caller has confirmed to be current. */
 final class JobReporter {
@@ -106,6 +107,20 @@ final class JobReporter {
                                     replaceUnloggedTimes(jobId, report, isLogged)));
                 });
         return summaries;
+    }
+
+    /** Until a tenure has read the decision log, all unfinished jobs are stalled. */
+    List<JobReport> listStalledSummaries() throws IOException, InterruptedException {
+        Stream<JobReport> summaries =
+                leader.hasScheduler()
+                        ? listLoggedSummaries().stream()
+                        : leader.getState().getJobs().stream()
+                                .filter(job -> !job.isEnded())
+                                .map(
+                                        job ->
+                                                JobMetadata.summarizeReport(
+                                                        completeReport(job, Map.of())));
+        return summaries.filter(job -> job.getState().equals(JobStates.STALLED)).toList();
     }
 
     /** Has the latest accounting of {@code jobs} logged, unless the store is slow. */
@@ -265,6 +280,10 @@ final class JobReporter {
         } else if (JobStates.isTerminal(report.getState())) {
             // A job has ended only once its job_ended record is committed.
             report.setState(JobStates.RUNNING).clearFailure();
+        }
+        if (report.getState().equals(JobStates.RUNNING)) {
+            leader.findWorkerShortage(job)
+                    .ifPresent(reason -> report.setState(JobStates.STALLED).setStallReason(reason));
         }
         return report.setOwner(job.getOwner()).build();
     }

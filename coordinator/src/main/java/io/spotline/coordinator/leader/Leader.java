@@ -29,6 +29,7 @@ import io.spotline.protocol.message.StateRecord;
 import io.spotline.scheduler.Scheduler;
 import io.spotline.scheduler.SchedulerConfig;
 import io.spotline.scheduler.SchedulerEvent;
+import io.spotline.scheduler.model.Outages;
 import io.spotline.scheduler.model.Task;
 import java.io.IOException;
 import java.time.Duration;
@@ -123,6 +124,8 @@ final class Leader implements PublishingTenure {
     void start() {
         appenderThread.start();
         startTask(this::runDecisionWriter);
+        context.webhook()
+                .ifPresent(config -> WebhookNotifier.startStallNotifications(this, config));
         startTask(decisions::runDeferredFlushes);
         startTask(() -> storeProbe.runRequests(this::startTask));
         startTask(taskLogs::runWriter);
@@ -134,7 +137,7 @@ final class Leader implements PublishingTenure {
         long leaderEpoch = decisions.startTenure(clock);
         upgradeJobs();
         if (context.webhook().isPresent()) {
-            WebhookNotifier.startNotifications(this, context.webhook().get());
+            WebhookNotifier.startEndNotifications(this, context.webhook().get());
         }
         streamUndecidedJobs().map(JobMetadata::getJobId).forEach(outputFinder::startCheck);
         SchedulerConfig config =
@@ -293,14 +296,22 @@ final class Leader implements PublishingTenure {
         int ownCount = workerEndpoint.countConnectedWorkers();
         return workerCount > 2 * ownCount
                 || streamUndecidedJobs()
-                        .mapToInt(
-                                job ->
-                                        job.getSubmission()
-                                                .getJobSubmitted()
-                                                .getOptions()
-                                                .getMinWorkerCount())
-                        .map(minCount -> minCount > 0 ? minCount : context.minWorkerCount())
+                        .mapToInt(this::getMinWorkerCount)
                         .anyMatch(minCount -> ownCount < minCount && minCount <= workerCount);
+    }
+
+    private int getMinWorkerCount(JobMetadata job) {
+        return Outages.getMinWorkerCount(
+                job.getSubmission().getJobSubmitted().getOptions(), context.minWorkerCount());
+    }
+
+    /** The scheduler learns of a silent worker late if this process lacks CPU time. */
+    Optional<String> findWorkerShortage(JobMetadata job) {
+        int workerCount = workerEndpoint.countResponsiveWorkers();
+        int minCount = getMinWorkerCount(job);
+        return workerCount < minCount
+                ? Optional.of(Outages.describeShortage(workerCount, minCount))
+                : Optional.empty();
     }
 
     private synchronized void handleCommit(List<StateRecord> records) {
@@ -355,6 +366,10 @@ final class Leader implements PublishingTenure {
             isWaiting = isStoreReachable() && System.nanoTime() - deadlineNanos < 0;
         }
         return sequence <= decisions.getLoggedSequence();
+    }
+
+    boolean hasScheduler() {
+        return loop != null;
     }
 
     /** Returns {@code fallback} while no scheduler runs. */

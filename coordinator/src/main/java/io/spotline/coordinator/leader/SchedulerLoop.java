@@ -138,11 +138,17 @@ final class SchedulerLoop {
             feed.deliverRecords(retainedRecords);
             retainedRecords.clear();
             PauseDetector pauses = new PauseDetector();
+            boolean hasSkippedPass = false;
             while (true) {
                 deliverResponses();
-                LocationEncoder encoder = new LocationEncoder();
-                for (SchedulerCommand command : scheduler.schedule(clock.getNowMicros())) {
-                    executeCommand(command, encoder);
+                long nowMicros = clock.getNowMicros();
+                // A pause during the batch skips one pass, so a slow leader still schedules.
+                hasSkippedPass = !hasSkippedPass && pauses.computeReadDelay().isPositive();
+                if (!hasSkippedPass) {
+                    LocationEncoder encoder = new LocationEncoder();
+                    for (SchedulerCommand command : scheduler.schedule(nowMicros)) {
+                        executeCommand(command, encoder);
+                    }
                 }
                 Runnable first = actions.poll(config.tickMicros(), TimeUnit.MICROSECONDS);
                 if (first != null) {

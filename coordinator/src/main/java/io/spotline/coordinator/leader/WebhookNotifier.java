@@ -4,7 +4,6 @@ import com.google.protobuf.util.JsonFormat;
 import io.spotline.coordinator.metadata.JobMetadata;
 import io.spotline.coordinator.metadata.MetadataState;
 import io.spotline.coordinator.tenure.WebhookConfig;
-import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.StateRecord;
@@ -47,14 +46,18 @@ final class WebhookNotifier {
     }
 
     /** Precedes the scheduler, so that a new webhook gets exactly the ends from this tenure on. */
-    static void startNotifications(Leader leader, WebhookConfig config)
+    static void startEndNotifications(Leader leader, WebhookConfig config)
             throws IOException, InterruptedException {
         WebhookNotifier notifier = new WebhookNotifier(leader, config);
         if (leader.getState().findNotifiedSequence().isEmpty()) {
             notifier.commitPosition(leader.getState().getPosition().getSequence());
         }
         leader.startTask(notifier::runEndNotifications);
-        leader.startTask(notifier::runStallNotifications);
+    }
+
+    /** Needs no store, so a leader that is elected during an outage posts that stall. */
+    static void startStallNotifications(Leader leader, WebhookConfig config) {
+        leader.startTask(new WebhookNotifier(leader, config)::runStallNotifications);
     }
 
     /**
@@ -90,10 +93,7 @@ final class WebhookNotifier {
         try (HttpClient client = createClient()) {
             while (true) {
                 Thread.sleep(config.stallTime().dividedBy(SAMPLES_PER_STALL_TIME));
-                List<JobReport> stalledJobs =
-                        leader.getReporter().listLoggedSummaries().stream()
-                                .filter(job -> job.getState().equals(JobStates.STALLED))
-                                .toList();
+                List<JobReport> stalledJobs = leader.getReporter().listStalledSummaries();
                 startNanosByJobId
                         .keySet()
                         .retainAll(

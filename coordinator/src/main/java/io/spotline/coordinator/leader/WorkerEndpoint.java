@@ -86,6 +86,11 @@ public final class WorkerEndpoint implements ControlListener<WorkerMessage, Lead
         return workerIds.size();
     }
 
+    /** Returns the number of registered workers that have sent data within their timeout. */
+    int countResponsiveWorkers() {
+        return (int) sessions.keySet().stream().filter(ControlConnection::isResponsive).count();
+    }
+
     /** Closes the connections of the previous scheduler. */
     synchronized void setLoop(@Nullable SchedulerLoop loop) {
         currentLoop = loop;

@@ -22,7 +22,10 @@ public interface ControlConnection<O extends MessageLite> {
      */
     default void setIdle(boolean isIdle) {}
 
-    /** Returns false if only {@link #setIdle} has kept the read timeout from expiring. */
+    /**
+     * Returns whether data has arrived within the read timeout. The connection outlasts that while
+     * it is idle, or while this process lacks CPU time.
+     */
     default boolean isResponsive() {
         return true;
     }

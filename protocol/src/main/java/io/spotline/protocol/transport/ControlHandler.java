@@ -17,7 +17,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The pipeline of one control connection: TLS, framing, heartbeats and the read timeout. */
@@ -35,7 +34,7 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
     private final ControlListener<I, O> listener;
     private final long timeoutTickCount;
     private final Queue<O> unsentMessages = new ConcurrentLinkedQueue<>();
-    private volatile boolean isIdle;
+    private boolean isIdle;
     private @Nullable Future<?> timer;
     private @Nullable Throwable closeCause;
     private boolean isConnected;
@@ -44,7 +43,8 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
     private boolean hasReceivedCloseNotify;
     private boolean isEchoEnabled;
     private boolean hasEchoed;
-    private final AtomicInteger silentTickCount = new AtomicInteger();
+    private volatile long lastReadNanos = System.nanoTime();
+    private int silentTickCount;
     private int ticksSinceWrite;
 
     ControlHandler(
@@ -77,7 +77,8 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
                 new ChannelInboundHandlerAdapter() {
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object bytes) {
-                        silentTickCount.set(0);
+                        silentTickCount = 0;
+                        lastReadNanos = System.nanoTime();
                         context.fireChannelRead(bytes);
                     }
                 };
@@ -114,7 +115,7 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
     // Counting ticks instead of reading a clock keeps a local pause from expiring the timeout.
     private void handleTick() {
         ticksSinceWrite++;
-        if (silentTickCount.incrementAndGet() > timeoutTickCount) {
+        if (++silentTickCount > timeoutTickCount) {
             closeWithCause(
                     new SocketTimeoutException(
                             "no data within readTimeout=" + timeouts.readTimeout()));
@@ -201,7 +202,7 @@ final class ControlHandler<I, O extends MessageLite> extends ChannelInboundHandl
 
     @Override
     public boolean isResponsive() {
-        return !isIdle || silentTickCount.get() <= timeoutTickCount / ControlTimeouts.IDLE_FACTOR;
+        return System.nanoTime() - lastReadNanos <= timeouts.readTimeout().toNanos();
     }
 
     @Override

@@ -211,6 +211,37 @@ class ControlConnectionTest {
     }
 
     @Test
+    void isUnresponsiveAfterTheReadTimeoutAlthoughItsTimerHasNotRun() throws Exception {
+        Duration readTimeout = Duration.ofMillis(100);
+        CompletableFuture<Boolean> isResponsive = new CompletableFuture<>();
+        ControlClient.connect(
+                transport,
+                server.getAddress(),
+                new ControlTimeouts(Duration.ofMillis(20), readTimeout),
+                new ControlListener<>() {
+                    @Override
+                    public void onConnected(ControlConnection<WorkerMessage> connection) {
+                        // This blocks the event loop, as a lack of CPU time does.
+                        new CompletableFuture<>()
+                                .completeOnTimeout(
+                                        "", 2 * readTimeout.toMillis(), TimeUnit.MILLISECONDS)
+                                .join();
+                        isResponsive.complete(connection.isResponsive());
+                    }
+
+                    @Override
+                    public void onMessage(
+                            ControlConnection<WorkerMessage> connection, LeaderMessage message) {}
+
+                    @Override
+                    public void onClosed(
+                            ControlConnection<WorkerMessage> connection, Throwable cause) {}
+                });
+
+        assertThat(isResponsive.get()).isFalse();
+    }
+
+    @Test
     void reportsRefusedConnection() throws Exception {
         server.close();
         ControlClient.connect(transport, server.getAddress(), TIMEOUTS, worker);

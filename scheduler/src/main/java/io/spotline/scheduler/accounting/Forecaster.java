@@ -7,6 +7,7 @@ import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.StageReport;
 import io.spotline.scheduler.AutoscalingConfig;
+import io.spotline.scheduler.estimate.BranchTimes;
 import io.spotline.scheduler.estimate.CopyCostEstimator;
 import io.spotline.scheduler.estimate.FailureFreeTime;
 import io.spotline.scheduler.estimate.RemainingTime;
@@ -95,17 +96,19 @@ public final class Forecaster {
         double workerCount = fleet.getWorkerCount();
         double fullWorkerCount = Math.max(workerCount, FailureFreeTime.findPeakWorkerCount(job));
         double slotsPerWorker = Math.max(1, fleet.getSlotCount() / Math.max(1, workerCount));
-        RemainingTime remaining;
-        if (job.branches.getPendingCount() + job.branches.getRunningBranches().size() > 0) {
-            if (job.branches.getEndedBranches().isEmpty()
-                    && !isExceeded(
-                            elapsedSeconds, job.submission.getOptions().getDeadlineSeconds(), "")) {
+        BranchTimes branches = BranchTimes.estimateTimes(job, reference, outbox.getNowMicros());
+        boolean isLate =
+                isExceeded(elapsedSeconds, job.submission.getOptions().getDeadlineSeconds(), "");
+        if (!branches.isKnown()) {
+            if (job.branches.getEndedBranches().isEmpty() && !isLate) {
                 return;
             }
             reference = null;
-            remaining = RemainingTime.extrapolateBranches(job, elapsedSeconds);
-        } else if (reference != null) {
-            remaining = RemainingTime.scaleReference(job, reference, outbox.getNowMicros());
+        }
+        RemainingTime remaining;
+        if (reference != null) {
+            remaining =
+                    RemainingTime.scaleReference(job, reference, branches, outbox.getNowMicros());
         } else if (job.stages.getPlanStages().stream().anyMatch(stage -> stage.results.count > 0)) {
             int slotCount = (int) Math.max(1, fullWorkerCount * slotsPerWorker);
             // Each byte is fetched and copied, at the speed of one core's network work per worker.
@@ -116,12 +119,12 @@ public final class Forecaster {
             remaining =
                     RemainingTime.extrapolateProgress(
                             job, slotCount, networkSecondsPerByte, outbox.getNowMicros());
-        } else if (isExceeded(
-                elapsedSeconds, job.submission.getOptions().getDeadlineSeconds(), "")) {
+        } else if (isLate || !job.branches.getEndedBranches().isEmpty()) {
             remaining = RemainingTime.ZERO;
         } else {
             return;
         }
+        remaining = remaining.addBranches(branches);
         job.updateBill();
         JobReport.Builder counters = job.counters;
         // The remaining time continues the pace so far, and so the controller's mean fleet.

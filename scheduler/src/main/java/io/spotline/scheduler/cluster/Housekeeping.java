@@ -29,7 +29,11 @@ final class Housekeeping {
             return;
         }
         nextRunMicros = nowMicros + INTERVAL_MICROS;
-        jobsById.values().forEach(job -> job.updateEndDelay(nowMicros));
+        jobsById.values()
+                .forEach(
+                        job ->
+                                job.updateEndDelay(
+                                        nowMicros, components.outages.hasEnoughWorkers(job)));
         if (!isAdoptingFiles) {
             reviewFleet();
         }

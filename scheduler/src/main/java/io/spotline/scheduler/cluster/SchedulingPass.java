@@ -57,7 +57,8 @@ final class SchedulingPass {
             components.branchUnloader.admitHits(job);
             components.cacher.saveBranches(job);
             if (!PartRebuilder.isRebuilding(job)) {
-                components.progress.proposeRecords(job, components.divisions::promoteRuns);
+                components.progress.proposeRecords(
+                        job, hasEnoughWorkers, components.divisions::promoteRuns);
             }
         }
     }

@@ -153,7 +153,7 @@ public final class FailureFreeTime {
                 job.stages.getPlanStages().stream()
                         .filter(stage -> stage.results.count > 0)
                         .toList();
-        double[] attributedSeconds = StageTimes.attributeSeconds(job, stages, nowMicros);
+        double[] attributedSeconds = StageTimes.attributeSeconds(stages, nowMicros);
         double sumSeconds = 0;
         for (int index = 0; index < stages.size(); index++) {
             StageRun stage = stages.get(index);

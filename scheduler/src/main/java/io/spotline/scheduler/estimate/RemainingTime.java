@@ -1,14 +1,13 @@
 package io.spotline.scheduler.estimate;
 
+import io.spotline.protocol.message.FleetUsage;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.StageReport;
 import io.spotline.scheduler.model.Attempt;
 import io.spotline.scheduler.model.Division;
 import io.spotline.scheduler.model.JobRun;
-import io.spotline.scheduler.model.ScatterRun;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.Task;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,7 @@ public record RemainingTime(double inputSeconds, double otherSeconds) {
     public static final RemainingTime ZERO = new RemainingTime(0, 0);
 
     /** The input's size predicts a job's pace as well as this fraction of the job does. */
-    private static final double PRIOR_FRACTION = 0.1;
+    static final double PRIOR_FRACTION = 0.1;
 
     /** A running task counts as at most this much done. */
     private static final double MAX_TASK_PROGRESS = 0.9;
@@ -35,40 +34,57 @@ public record RemainingTime(double inputSeconds, double otherSeconds) {
         return inputSeconds + otherSeconds;
     }
 
-    /** Scales the unfinished part of {@code reference}, which has the same stages, by the pace. */
-    public static RemainingTime scaleReference(JobRun job, JobReport reference, long nowMicros) {
-        double[] stageSeconds =
-                StageTimes.attributeSeconds(
-                        reference.getStagesList().stream()
-                                .map(
-                                        stage ->
-                                                new StageTimes.Interval(
-                                                        stage.getStartSeconds(),
-                                                        stage.getEndSeconds(),
-                                                        stage.getComputeSeconds()))
-                                .toList());
+    public RemainingTime addBranches(BranchTimes branches) {
+        return new RemainingTime(inputSeconds, otherSeconds + branches.remainingSeconds());
+    }
+
+    /**
+     * Scales the unfinished part of {@code reference}, which has the same stages, by the pace. The
+     * result omits the remaining time of {@code branches}.
+     */
+    public static RemainingTime scaleReference(
+            JobRun job, JobReport reference, BranchTimes branches, long nowMicros) {
+        double[] stageSeconds = StageTimes.attributeSeconds(reference);
+        double[] cohortRatios = BranchTimes.computeCohortRatios(job, reference);
+        // The time of the branches depends on the cache, so it shows only how the fleet has
+        // changed.
+        double branchPace =
+                computeFleetFraction(reference.getFleetUsage())
+                        / computeFleetFraction(job.counters.getFleetUsage());
+        double doneSeconds = branches.elapsedSeconds() / branchPace;
         double inputSeconds = 0;
         double otherSeconds = 0;
         double sourceBytes = 0;
         double referenceSourceBytes = 0;
         for (StageRun stage : job.stages.getPlanStages()) {
             StageReport past = reference.getStages(stage.index);
-            double taskMicros = past.getComputeSeconds() * 1e6 / Math.max(1, past.getTaskCount());
-            double seconds =
-                    stageSeconds[stage.index]
-                            * (1 - estimateProgress(stage, taskMicros, nowMicros));
-            inputSeconds += stage.sourceBytes > 0 ? seconds : 0;
-            otherSeconds += stage.sourceBytes > 0 ? 0 : seconds;
-            sourceBytes += (double) stage.sourceBytes;
             referenceSourceBytes += past.getSourceBytes();
+            if (stage.plan.getIsTemplate()) {
+                sourceBytes += past.getSourceBytes();
+                continue;
+            }
+            double taskMicros = past.getComputeSeconds() * 1e6 / Math.max(1, past.getTaskCount());
+            double progress = estimateProgress(stage, taskMicros, nowMicros);
+            double seconds = cohortRatios[stage.index] * stageSeconds[stage.index];
+            doneSeconds += progress * seconds;
+            inputSeconds += stage.sourceBytes > 0 ? (1 - progress) * seconds : 0;
+            otherSeconds += stage.sourceBytes > 0 ? 0 : (1 - progress) * seconds;
+            sourceBytes += (double) stage.sourceBytes;
         }
-        double totalSeconds = Arrays.stream(stageSeconds).sum();
+        double totalSeconds =
+                doneSeconds + inputSeconds + otherSeconds + branches.remainingSeconds();
         double priorSeconds = Math.max(1e-3, PRIOR_FRACTION * totalSeconds);
         double sizeRatio = referenceSourceBytes > 0 ? sourceBytes / referenceSourceBytes : 1;
         double pace =
                 (job.getElapsedSeconds(nowMicros) + priorSeconds * sizeRatio)
-                        / (totalSeconds - inputSeconds - otherSeconds + priorSeconds);
+                        / (doneSeconds + priorSeconds);
         return new RemainingTime(pace * inputSeconds, pace * otherSeconds);
+    }
+
+    /** Returns the mean part of its usable workers that a job has had; 1 without autoscaling. */
+    public static double computeFleetFraction(FleetUsage usage) {
+        return (1 + usage.getFullSpeedInputSeconds() + usage.getFullSpeedOtherSeconds())
+                / (1 + usage.getInputSeconds() + usage.getOtherSeconds());
     }
 
     /**
@@ -83,7 +99,7 @@ public record RemainingTime(double inputSeconds, double otherSeconds) {
                 job.stages.getPlanStages().stream()
                         .filter(stage -> stage.results.count > 0)
                         .toList();
-        double[] stageSeconds = StageTimes.attributeSeconds(job, stages, nowMicros);
+        double[] stageSeconds = StageTimes.attributeSeconds(stages, nowMicros);
         double inputSeconds = 0;
         double otherSeconds = 0;
         StageClasses classes = new StageClasses(job);
@@ -121,22 +137,6 @@ public record RemainingTime(double inputSeconds, double otherSeconds) {
         }
         otherSeconds += classes.estimateUnstartedSeconds(networkSecondsPerByte);
         return new RemainingTime(inputSeconds, otherSeconds);
-    }
-
-    /**
-     * Assumes that the other branches cost as much per byte as the completed ones, and that the job
-     * keeps its pace. The stages after the branches are not included.
-     */
-    public static RemainingTime extrapolateBranches(JobRun job, double elapsedSeconds) {
-        double totalMicros =
-                job.stages.getPlanStages().stream()
-                                .mapToDouble(stage -> (double) stage.results.computeMicros)
-                                .sum()
-                        + job.branches.getScatters().stream()
-                                .mapToDouble(ScatterRun::estimateComputeMicros)
-                                .sum();
-        return new RemainingTime(
-                0, elapsedSeconds * Math.max(0, totalMicros / Math.max(1, job.usefulMicros) - 1));
     }
 
     /** Uses {@code defaultTaskMicros} for running tasks until one has finished. */

@@ -193,14 +193,18 @@ final class StageClasses {
     }
 
     /**
-     * Returns the time of all used stages without a result. Requires a sample.
+     * Returns the time of all used stages without a result, outside the branches. Requires a
+     * sample.
      *
      * @param networkSecondsPerByte the time of the fleet for each stored byte of a shuffle
      */
     double estimateUnstartedSeconds(double networkSecondsPerByte) {
         double seconds = 0;
         for (StageRun stage : job.stages.getPlanStages()) {
-            if (stage.results.count == 0 && !stage.isUnused()) {
+            if (stage.results.count == 0
+                    && !stage.isUnused()
+                    && !stage.plan.getIsTemplate()
+                    && !stage.isCompleted()) {
                 StageClass stageClass = classesByStage[stage.index];
                 double priorSeconds =
                         Math.max(

@@ -1,6 +1,6 @@
 package io.spotline.scheduler.estimate;
 
-import io.spotline.scheduler.model.JobRun;
+import io.spotline.protocol.message.JobReport;
 import io.spotline.scheduler.model.StageRun;
 import java.util.List;
 import java.util.Map;
@@ -47,19 +47,30 @@ final class StageTimes {
                 .toArray();
     }
 
-    /** Attributes the time so far of {@code job} to its {@code stages}. */
-    static double[] attributeSeconds(JobRun job, List<StageRun> stages, long nowMicros) {
+    /** Attributes the time of a completed job to its stages. */
+    static double[] attributeSeconds(JobReport report) {
         return attributeSeconds(
-                stages.stream()
+                report.getStagesList().stream()
                         .map(
                                 stage ->
                                         new Interval(
-                                                job.getElapsedSeconds(stage.progress.startMicros),
-                                                job.getElapsedSeconds(
-                                                        stage.isCompleted()
-                                                                ? stage.progress.endMicros
-                                                                : nowMicros),
-                                                stage.results.computeMicros / 1e6))
+                                                stage.getStartSeconds(),
+                                                stage.getEndSeconds(),
+                                                stage.getComputeSeconds()))
                         .toList());
+    }
+
+    /** Attributes the time so far of a job to its {@code stages}. */
+    static double[] attributeSeconds(List<StageRun> stages, long nowMicros) {
+        return attributeSeconds(
+                stages.stream().map(stage -> createInterval(stage, nowMicros)).toList());
+    }
+
+    static Interval createInterval(StageRun stage, long nowMicros) {
+        return new Interval(
+                stage.job.getElapsedSeconds(stage.progress.startMicros),
+                stage.job.getElapsedSeconds(
+                        stage.isCompleted() ? stage.progress.endMicros : nowMicros),
+                stage.results.computeMicros / 1e6);
     }
 }

@@ -3,6 +3,7 @@ package io.spotline.scheduler.fleet;
 import io.spotline.protocol.message.FleetUsage;
 import io.spotline.protocol.message.Forecast;
 import io.spotline.scheduler.AutoscalingConfig;
+import io.spotline.scheduler.estimate.RemainingTime;
 import io.spotline.scheduler.model.JobRun;
 import java.util.Collection;
 import java.util.HashMap;
@@ -41,7 +42,8 @@ final class DeadlinePlanner {
      *
      * @param steadyFraction meets the deadlines if it is held until then
      * @param urgentFraction meets them if the whole fleet returns after a spike
-     * @param onDemandFraction is reached with on-demand machines, if spot machines are too few
+     * @param onDemandFraction is reached with on-demand machines, if spot machines are too few;
+     *     above 1 if even their limit is
      * @param isTight whether a deadline leaves no slack
      */
     record Pace(
@@ -129,16 +131,22 @@ final class DeadlinePlanner {
                 smoothWork(job, estimateFullSpeedSeconds(job, usableSlotCount), doneSeconds);
         double unfinishedFraction = workSeconds / Math.max(1e-9, workSeconds + doneSeconds);
         double leftSeconds = deadlineSeconds - elapsedSeconds;
+        double marginSeconds =
+                workSeconds * (MIN_ON_DEMAND_MARGIN + ON_DEMAND_MARGIN_SLOPE * unfinishedFraction);
+        double reserveSeconds = ON_DEMAND_RESERVE_FACTOR * startupSeconds;
+        double requiredFraction = marginSeconds / Math.max(1e-3, leftSeconds - reserveSeconds);
         double onDemandFraction =
-                computeUrgentFraction(
-                        workSeconds
-                                * (MIN_ON_DEMAND_MARGIN
-                                        + ON_DEMAND_MARGIN_SLOPE * unfinishedFraction),
-                        leftSeconds - ON_DEMAND_RESERVE_FACTOR * startupSeconds,
-                        reachableFraction);
+                requiredFraction > 1
+                        ? requiredFraction
+                        : computeUrgentFraction(
+                                marginSeconds, leftSeconds - reserveSeconds, reachableFraction);
         if (config.policy() == AutoscalingConfig.FleetPolicy.UNIFORM_PROGRESS) {
             boolean isLagging = updateLag(job, 1 - unfinishedFraction, elapsedSeconds);
-            return new Pace(1, 1, isLagging ? 1 : onDemandFraction, true);
+            return new Pace(1, 1, Math.max(isLagging ? 1 : 0, onDemandFraction), true);
+        }
+        if (forecast.getReferenceJobId().isEmpty() && !job.branches.getScatters().isEmpty()) {
+            // Nothing has measured the stages after the branches, so the slack is unknown.
+            return new Pace(1, 1, onDemandFraction, true);
         }
         double paddedSeconds =
                 workSeconds * (MIN_PRICE_MARGIN + PRICE_MARGIN_SLOPE * unfinishedFraction);
@@ -158,8 +166,7 @@ final class DeadlinePlanner {
         FleetUsage usage = job.counters.getFleetUsage();
         if (!forecast.getReferenceJobId().isEmpty()) {
             return (forecast.getRemainingInputSeconds() + forecast.getRemainingOtherSeconds())
-                    * (1 + usage.getFullSpeedInputSeconds() + usage.getFullSpeedOtherSeconds())
-                    / (1 + usage.getInputSeconds() + usage.getOtherSeconds());
+                    * RemainingTime.computeFleetFraction(usage);
         }
         // The extrapolation also averages over the sources' CPU time, which it takes at full speed.
         double sourceSeconds =

@@ -203,13 +203,16 @@ public final class FleetController {
      * returns no pool while the driver is silent, because released workers would not return.
      *
      * @param minCount the workers that the jobs need for their data, and not to stall
+     * @param excessCount the workers that the jobs could use beyond the limit of spot machines
      */
-    Map<String, Integer> updateTargets(int usableCount, int minCount, boolean isInputPhase) {
+    Map<String, Integer> updateTargets(
+            int usableCount, int minCount, int excessCount, boolean isInputPhase) {
         double nowSeconds = getNowSeconds();
         if (!hasReport) {
             return Map.of();
         }
-        double fleetFraction = Math.min(1, (double) fleet.getWorkerCount() / usableCount);
+        int maxCount = usableCount + Math.min(excessCount, config.maxOnDemandCount());
+        double fleetFraction = (double) Math.min(maxCount, fleet.getWorkerCount()) / usableCount;
         for (JobRun job : jobs) {
             DeadlinePlanner.addUsage(job, nowSeconds - updateSeconds, fleetFraction, isInputPhase);
         }
@@ -251,7 +254,8 @@ public final class FleetController {
         workerCountsByPool.keySet().removeAll(poolsByName.keySet());
         workerCountsByPool.keySet().removeAll(ledger.listPools());
         int unmanagedCount = workerCountsByPool.values().stream().mapToInt(count -> count).sum();
-        Demand demand = computeDemand(usableCount, minCount, unmanagedCount, withdrawnCount);
+        Demand demand =
+                computeDemand(usableCount, maxCount, minCount, unmanagedCount, withdrawnCount);
         PoolAllocator.allocateWorkers(shares, withdrawnShares, demand);
         orderLaunches(false, config.maxWorkerCount());
         orderLaunches(true, config.maxOnDemandCount());
@@ -299,7 +303,7 @@ public final class FleetController {
     }
 
     private Demand computeDemand(
-            int usableCount, int minCount, int unmanagedCount, int withdrawnCount) {
+            int usableCount, int maxCount, int minCount, int unmanagedCount, int withdrawnCount) {
         double nowSeconds = getNowSeconds();
         List<Share> spotShares = shares.stream().filter(share -> !share.pool.isOnDemand).toList();
         int onDemandLimit = spotShares.size() < shares.size() ? config.maxOnDemandCount() : 0;
@@ -344,7 +348,7 @@ public final class FleetController {
                 toManagedCount.applyAsInt(
                         Math.max(urgentCount, pace.steadyFraction() * usableCount)),
                 toManagedCount.applyAsInt(urgentCount),
-                toManagedCount.applyAsInt(onDemandCount),
+                Math.max(0, (int) Math.min(maxCount, Math.ceil(onDemandCount)) - unmanagedCount),
                 toManagedCount.applyAsInt(floorCount),
                 jobs.isEmpty() ? 0 : onDemandLimit,
                 pace.isTight());

@@ -42,6 +42,9 @@ public final class FleetSizer {
     private int usableWorkerCount;
     private int retainedDemand;
 
+    /** The workers that the jobs could use beyond the limit of spot machines. */
+    private int excessDemand;
+
     /** The workers that the jobs need for their data, and not to stall. */
     private int requiredWorkerCount;
 
@@ -144,6 +147,7 @@ public final class FleetSizer {
                     controller.updateTargets(
                             Math.max(usableWorkerCount, keptCount),
                             requiredWorkerCount,
+                            excessDemand,
                             inputPhase != null),
                     listDemandingJobs(),
                     isWaitingForStore,
@@ -202,7 +206,10 @@ public final class FleetSizer {
                                     widestTaskCount,
                                     computingTaskCount + readingTaskCount + (long) slotsPerWorker)
                             : widestTaskCount;
-            long width = Math.max(reservedCount, readingTaskCount + computingTaskCount);
+            long width =
+                    Math.max(
+                            reservedCount,
+                            readingTaskCount + computingTaskCount + countPendingBranchSlots(job));
             if (job.needsDedicatedJvm) {
                 width = (long) (Math.ceil(width / slotsPerWorker) * slotsPerWorker);
             }
@@ -225,10 +232,32 @@ public final class FleetSizer {
 
         int readingCount =
                 updateInputPhase(nowSeconds, readingStages, countWorkers(readingJobsWidth));
+        double unlimitedCount =
+                Math.ceil(otherTaskCount / slotsPerWorker)
+                        + (inputPhase == null
+                                ? 0
+                                : Math.min(
+                                        inputPhase.getWorkerLimit(),
+                                        Math.ceil(readingJobsWidth / slotsPerWorker)));
+        excessDemand = (int) Math.max(0, unlimitedCount - config.autoscaling().maxWorkerCount());
         return Math.max(
                 Math.max(1, minCount),
                 limitCount(
                         (long) readingCount + countWorkers(otherTaskCount) + countSubstitutes()));
+    }
+
+    /** Branches start only as slots become free, so their tasks understate the usable workers. */
+    private long countPendingBranchSlots(JobRun job) {
+        return job.branches.getScatters().stream()
+                .filter(scatter -> scatter.sharedStages.stream().allMatch(StageRun::isCompleted))
+                .mapToLong(
+                        scatter ->
+                                scatter.getPendingCount()
+                                        * scatter.templateStages.stream()
+                                                .mapToLong(this::countTaskSlots)
+                                                .min()
+                                                .orElse(0))
+                .sum();
     }
 
     /** Returns whether only sinks of {@code job} run, and no other stage will. */

@@ -78,9 +78,9 @@ final class PoolAllocator {
     }
 
     /**
-     * Worker counts for {@link DeadlinePlanner.Pace}'s fractions, at most {@code usableCount}.
-     * Releases leave {@code floorCount} registered workers, of which up to {@code
-     * maxOnDemandFloorCount} may be on-demand workers that no deadline needs.
+     * Worker counts for {@link DeadlinePlanner.Pace}'s fractions. Only {@code onDemandCount} can
+     * exceed {@code usableCount}. Releases leave {@code floorCount} registered workers, of which up
+     * to {@code maxOnDemandFloorCount} may be on-demand workers that no deadline needs.
      */
     record Demand(
             int usableCount,

@@ -54,11 +54,20 @@ public final class WorkerRetirement {
         return fleet.getWorkersByLoad().stream().filter(worker -> !worker.needsReplacement);
     }
 
-    /** One with data stays, because all workers may have lost the store for a while. */
+    /** A healthy one with data stays, because all workers may have lost the store for a while. */
     private void retireUnusableWorkers(Predicate<WorkerState> filter) {
         retireWorkers(
                 fleet.getWorkerCount(),
                 filter.and(worker -> worker.needsReplacement && worker.getUsedBytes() == 0));
+        // A quarantine has evacuated its worker already.
+        fleet.getWorkers().stream()
+                .filter(filter)
+                .filter(
+                        worker ->
+                                worker.needsReplacement
+                                        && !worker.isHealthy()
+                                        && !worker.isDraining)
+                .forEach(worker -> fleet.markRetiring(worker, outbox.getNowMicros()));
     }
 
     /**

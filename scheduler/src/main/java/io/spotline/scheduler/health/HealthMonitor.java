@@ -56,6 +56,11 @@ public final class HealthMonitor implements JobListener {
     /** Longer than the leader needs to notice an outage of the store itself. */
     private static final long REPLACEMENT_DELAY_MICROS = 10_000_000;
 
+    /**
+     * Autoscaling replaces a worker whose quarantine has this long to go, or is this much overdue.
+     */
+    private static final long LASTING_QUARANTINE_MICROS = 120_000_000;
+
     /** The limit for slow workers and those with broken links; at least one worker. */
     private static final double MAX_DRAINED_FRACTION = 0.25;
 
@@ -320,6 +325,11 @@ public final class HealthMonitor implements JobListener {
             }
         }
         reviewStoreAccess(listener);
+        verdictsByWorker.forEach(
+                (worker, verdict) ->
+                        worker.needsReplacement |=
+                                Math.abs(outbox.getNowMicros() - verdict.minEndMicros())
+                                        > LASTING_QUARANTINE_MICROS);
     }
 
     private void reviewSuspects(Listener listener) {
@@ -354,7 +364,8 @@ public final class HealthMonitor implements JobListener {
         keptWorkerCount = split.keptWorkers().size();
         for (WorkerState worker : split.keptWorkers()) {
             // The split may explain this verdict, so the worker is probed at once.
-            verdictsByWorker.computeIfPresent(worker, (_, verdict) -> verdict.withMinEnd(0));
+            verdictsByWorker.computeIfPresent(
+                    worker, (_, verdict) -> verdict.withMinEnd(outbox.getNowMicros()));
         }
         suspects.cancelProbes();
         links.removeAllReports();
@@ -460,11 +471,19 @@ public final class HealthMonitor implements JobListener {
 
     /**
      * Returns whether the jobs can go on well with {@code verdictCount} verdicts. The other side of
-     * a split counts as absent.
+     * a split and retiring workers count as absent.
      */
     private boolean canSpareWorkers(int verdictCount) {
         int separatedCount = countSeparatedWorkers();
-        int quarantinedCount = verdictCount - separatedCount;
+        int replacedCount =
+                (int)
+                        verdictsByWorker.entrySet().stream()
+                                .filter(
+                                        entry ->
+                                                entry.getKey().isRetiring
+                                                        && !entry.getValue().isSeparated())
+                                .count();
+        int quarantinedCount = verdictCount - separatedCount - replacedCount;
         int activeCount =
                 fleet.getWorkerCount() - fleet.getDrainingWorkers().size() - separatedCount;
         return quarantinedCount <= computeMaxDrainedCount(activeCount)
@@ -560,6 +579,7 @@ public final class HealthMonitor implements JobListener {
     private void endQuarantine(WorkerState worker, Listener listener) {
         verdictsByWorker.remove(worker);
         readmissions.removeWorker(worker);
+        worker.needsReplacement = false;
         worker.recordQuarantineEnd(outbox.getNowMicros());
         worker.suspicionEndMicros = computeEnd(STRAGGLER_SUSPICION_MICROS, worker.quarantineCount);
         links.removeFailures(worker);

@@ -491,9 +491,10 @@ public final class JobRun {
         isEndDelayed &= isEnding;
     }
 
-    public void updateEndDelay(long nowMicros) {
+    /** A failure waits for the minimum of workers, so the job must keep its claim to them. */
+    public void updateEndDelay(long nowMicros, boolean hasEnoughWorkers) {
         // A commit reads the whole output, so its duration does not indicate a fault.
-        if (!isEnding || completionMicros.size() == usedStageCount) {
+        if (!isEnding || !hasEnoughWorkers || completionMicros.size() == usedStageCount) {
             lastActiveMicros = nowMicros;
         } else if (nowMicros - lastActiveMicros > END_TIMEOUT_MICROS) {
             isEndDelayed = true;

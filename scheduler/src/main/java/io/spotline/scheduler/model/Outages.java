@@ -1,5 +1,7 @@
 package io.spotline.scheduler.model;
 
+import io.spotline.protocol.message.JobOptions;
+
 /** The conditions of the whole cluster under which a job is stalled, and never fails. */
 public final class Outages {
     private final int defaultMinWorkerCount;
@@ -18,8 +20,16 @@ public final class Outages {
     }
 
     private int getMinWorkerCount(JobRun job) {
-        int jobSetting = job.submission.getOptions().getMinWorkerCount();
-        return Math.max(1, jobSetting > 0 ? jobSetting : defaultMinWorkerCount);
+        return getMinWorkerCount(job.submission.getOptions(), defaultMinWorkerCount);
+    }
+
+    public static int getMinWorkerCount(JobOptions options, int defaultCount) {
+        return Math.max(
+                1, options.getMinWorkerCount() > 0 ? options.getMinWorkerCount() : defaultCount);
+    }
+
+    public static String describeShortage(int workerCount, int minCount) {
+        return workerCount + " workers are up, fewer than the minimum of " + minCount;
     }
 
     public boolean affectsJob(JobRun job) {
@@ -29,9 +39,7 @@ public final class Outages {
     /** Returns the outage that stalls {@code job}, or "". */
     public String describeOutage(JobRun job) {
         if (!hasEnoughWorkers(job)) {
-            return fleet.getWorkerCount()
-                    + " workers are up, fewer than the minimum of "
-                    + getMinWorkerCount(job);
+            return describeShortage(fleet.getWorkerCount(), getMinWorkerCount(job));
         }
         return isStoreReachable ? "" : "the object store is unreachable";
     }

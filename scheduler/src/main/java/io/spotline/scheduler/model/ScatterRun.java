@@ -9,7 +9,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.IntStream;
 
-/** Sums over the branches of one scatter. Only {@link JobBranches} changes them. */
+/** Sums over the branches of one scatter. Only {@link JobBranches} changes the counts. */
 public final class ScatterRun {
     /** Until a branch has completed, its input and its output are assumed to be stored together. */
     private static final double INITIAL_PEAK_FACTOR = 2;
@@ -51,6 +51,11 @@ public final class ScatterRun {
     long completedSourceBytes;
     long completedPeakBytes;
     long completedComputeMicros;
+
+    /** When the first stage of a branch started, and when the latest one ended. */
+    private long startMicros = Long.MAX_VALUE;
+
+    private long endMicros;
 
     /** Of the branches that the job computes. */
     long totalSourceBytes;
@@ -157,16 +162,52 @@ public final class ScatterRun {
                 * weighBranches(runningSourceBytes + addedBytes, runningCount + addedCount);
     }
 
-    /** Returns the slot time of all branches, from that of the completed ones; 0 without any. */
-    public double estimateComputeMicros() {
-        return completedCount == 0
-                ? 0
-                : completedComputeMicros
-                        * weighBranches((double) totalSourceBytes, computedCount)
-                        / weighBranches((double) completedSourceBytes, completedCount);
+    public int getBranchCount() {
+        return branchCount;
     }
 
-    private static double weighBranches(double sourceBytes, int branchCount) {
+    public int getPendingCount() {
+        return computedCount - startedCount;
+    }
+
+    public long getStartMicros() {
+        return startMicros;
+    }
+
+    public long getEndMicros() {
+        return endMicros;
+    }
+
+    public long getCompletedComputeMicros() {
+        return completedComputeMicros;
+    }
+
+    public double weighCompletedBranches() {
+        return weighBranches((double) completedSourceBytes, completedCount);
+    }
+
+    public double weighRunningBranches() {
+        return weighBranches((double) runningSourceBytes, runningCount);
+    }
+
+    public double weighPendingBranches() {
+        // The rest includes the failed branches.
+        int restCount = computedCount - completedCount - runningCount;
+        return weighBranches(
+                        (double) (totalSourceBytes - completedSourceBytes - runningSourceBytes),
+                        restCount)
+                * getPendingCount()
+                / Math.max(1, restCount);
+    }
+
+    /** Call when a stage of a branch has started or ended. */
+    public void recordStageTime(long timeMicros) {
+        startMicros = Math.min(startMicros, timeMicros);
+        endMicros = Math.max(endMicros, timeMicros);
+    }
+
+    /** Returns a size to which the work of branches is assumed to be proportional. */
+    public static double weighBranches(double sourceBytes, int branchCount) {
         return sourceBytes + (double) BASE_SOURCE_BYTES * branchCount;
     }
 

@@ -78,8 +78,8 @@ public final class WorkerState {
     public boolean hasStoreQuarantine;
 
     /**
-     * Whether the worker has failed to reach the store for a while, although the leader reaches it.
-     * Autoscaling does not count it.
+     * Whether the worker has failed to reach the store for a while, although the leader reaches it,
+     * or has a lasting quarantine. Autoscaling does not count it.
      */
     public boolean needsReplacement;
 

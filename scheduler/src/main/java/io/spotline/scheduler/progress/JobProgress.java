@@ -50,9 +50,12 @@ public final class JobProgress {
      *
      * @param promoteRuns is called with each stage that completes with runs, and its record
      */
-    public void proposeRecords(JobRun job, BiConsumer<StageRun, StageCompleted> promoteRuns) {
+    public void proposeRecords(
+            JobRun job,
+            boolean hasEnoughWorkers,
+            BiConsumer<StageRun, StageCompleted> promoteRuns) {
         checkRejectedRecordCount(job);
-        proposeFailure(job);
+        proposeFailure(job, hasEnoughWorkers);
         if (job.reuse.isAwaitingDependencies) {
             return;
         }
@@ -91,7 +94,7 @@ public final class JobProgress {
                 checkHeaderDefinitions(stage);
                 checkRejectedRecordCount(stage);
                 if (job.isEnding) {
-                    proposeFailure(job);
+                    proposeFailure(job, hasEnoughWorkers);
                     return;
                 }
                 if (stage.isExcluded()) {
@@ -215,8 +218,8 @@ public final class JobProgress {
     }
 
     /**
-     * Stops the job's work. Its end is proposed in the next pass, which a new leader runs only once
-     * the workers have reported their compute time.
+     * Stops the job's work. Its end is proposed in the next pass in which it has its minimum of
+     * workers. A new leader runs none before the workers have reported their compute time.
      */
     public void failJob(JobRun job, Failure failure) {
         if (!job.isEnding) {
@@ -250,8 +253,8 @@ public final class JobProgress {
                         .build());
     }
 
-    private void proposeFailure(JobRun job) {
-        if (job.cache.isSaving()) {
+    private void proposeFailure(JobRun job, boolean hasEnoughWorkers) {
+        if (!hasEnoughWorkers || job.cache.isSaving()) {
             return;
         }
         Failure failure = unproposedFailuresByJob.remove(job);
@@ -278,6 +281,7 @@ public final class JobProgress {
             return;
         }
         stage.progress.startMicros = timeMicros;
+        recordBranchTime(stage, timeMicros);
         stage.resolveLayout(record.getLayout());
         job.deferral.addStage(stage);
         ledger.updateStage(stage);
@@ -286,6 +290,12 @@ public final class JobProgress {
             job.frontierStages.add(stage);
         }
         lineage.activateStage(stage);
+    }
+
+    private static void recordBranchTime(StageRun stage, long timeMicros) {
+        if (stage.branch != null && !stage.branch.isCached()) {
+            stage.branch.scatter.recordStageTime(timeMicros);
+        }
     }
 
     private void adoptPartitions(StageRun stage, StageCompleted record) {
@@ -322,6 +332,7 @@ public final class JobProgress {
             job.runnableStages.add(stage);
         }
         stage.progress.endMicros = timeMicros;
+        recordBranchTime(stage, timeMicros);
         stage.progress.completionIndex = job.completionMicros.size();
         ledger.updateStage(stage);
         stage.results.adoptTotals(record);

@@ -5,11 +5,14 @@ import static io.spotline.scheduler.cluster.ScriptedNetwork.FAST_BYTES_PER_SECON
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.CommandResources;
+import io.spotline.protocol.message.LeaderMessage;
 import io.spotline.protocol.message.Registration;
 import io.spotline.protocol.message.SlowFetch;
 import io.spotline.protocol.message.WorkerEvent;
+import io.spotline.scheduler.AutoscalingConfig;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -275,5 +278,27 @@ class DegradedWorkerTest {
         network.advanceSeconds(200);
 
         assertThat(listSourceLeases()).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, true", "true, false, false", "false, true, false"})
+    void autoscalingReleasesAWorkerWhoseQuarantineLasts(
+            boolean isAutoscaled, boolean isLasting, boolean isReleased) {
+        if (isAutoscaled) {
+            cluster.autoscaling = new AutoscalingConfig(WORKER_COUNT, Duration.ofSeconds(60));
+            cluster.replaceLeader();
+            cluster.advanceTime(10_000_000);
+            addWorkers();
+        }
+        quarantineFirstWorker();
+        network.advanceSeconds(60);
+        if (!isLasting) {
+            setFirstWorkersRates(FAST_BYTES_PER_SECOND, FAST_BYTES_PER_SECOND);
+        }
+
+        network.advanceSeconds(120);
+
+        assertThat(cluster.messagesByWorkerId.get(1L).stream().anyMatch(LeaderMessage::getReleased))
+                .isEqualTo(isReleased);
     }
 }

@@ -433,4 +433,36 @@ class FailureRuleTest {
         assertThat(cluster.createWorkerStatuses().getFirst().getQuarantineReason().isEmpty())
                 .isEqualTo(exceedsDiskBudget);
     }
+
+    /** The verdict on rejected records does not pass through {@code FailureRule}. */
+    @Test
+    void failsForRejectedRecordsOnlyOnceTheMinimumOfWorkersIsBack() {
+        cluster.autoscaling = new AutoscalingConfig(8, Duration.ofSeconds(10));
+        cluster.replaceLeader();
+        cluster.minWorkerCount = 3;
+        cluster.graphEditor = graph -> graph.getRejectsOutputBuilder().setMaxRecordCount(1);
+        startJob(3, 1);
+        ScriptedCluster.Lease lease = cluster.leases.remove();
+        cluster.removeWorker(lease.workerId() % 3 + 1);
+        WorkerEvent.Builder success = WorkerEvent.newBuilder();
+        var sideOutput =
+                success.getTaskSucceededBuilder()
+                        .setAttemptId(lease.task().getAttemptId())
+                        .getPartitionBuilder()
+                        .setKey(lease.task().getKey())
+                        .getSideOutputBuilder();
+        sideOutput.addRejectedRecordsBuilder();
+        sideOutput.addRejectedRecordsBuilder();
+
+        cluster.reportEvent(lease.workerId(), success);
+        for (int second = 0; second < 600; second++) {
+            cluster.advanceTime(1_000_000);
+        }
+
+        assertStalled("fewer than the minimum of 3");
+        assertThat(cluster.getUsableWorkerCount()).isEqualTo(3);
+        addWorker(4, BUDGET_BYTES);
+        assertThat(cluster.findFinalReport().orElseThrow().getState()).isEqualTo(JobStates.FAILED);
+        assertThat(cluster.findFinalReport().orElseThrow().getStallReason()).isEmpty();
+    }
 }

@@ -68,7 +68,7 @@ class FleetOrdersTest {
 
     private Map<String, Integer> updateTargets(int timeSeconds) {
         outbox.setNowMicros(timeSeconds * 1_000_000L);
-        return controller.updateTargets(MAX_COUNT, 1, false);
+        return controller.updateTargets(MAX_COUNT, 1, 0, false);
     }
 
     private List<LaunchOrder> planLaunches() {
@@ -124,7 +124,8 @@ class FleetOrdersTest {
                                 report.addMachinesBuilder().setMachineId("b" + index).setPool("b"));
         controller.exchangeReport(report.build());
 
-        assertThat(controller.updateTargets(4, minCount, false)).containsEntry("a", expectedCount);
+        assertThat(controller.updateTargets(4, minCount, 0, false))
+                .containsEntry("a", expectedCount);
     }
 
     @Test
@@ -156,7 +157,7 @@ class FleetOrdersTest {
         IntStream.range(0, replacementCount).forEach(_ -> addWorker("a"));
         controller.exchangeReport(report.build());
 
-        assertThat(controller.updateTargets(usableCount, 1, false))
+        assertThat(controller.updateTargets(usableCount, 1, 0, false))
                 .containsEntry("withdrawn", expectedCount);
     }
 
@@ -171,10 +172,10 @@ class FleetOrdersTest {
         controller.exchangeReport(report.build());
 
         jobs.add(new JobRun(1, JobSubmitted.getDefaultInstance(), 0));
-        assertThat(controller.updateTargets(MAX_COUNT, minCount, false))
+        assertThat(controller.updateTargets(MAX_COUNT, minCount, 0, false))
                 .containsEntry("on-demand", expectedCount);
         jobs.clear();
-        assertThat(controller.updateTargets(MAX_COUNT, minCount, false))
+        assertThat(controller.updateTargets(MAX_COUNT, minCount, 0, false))
                 .containsEntry("on-demand", 0);
     }
 
