@@ -64,6 +64,7 @@ public final class Globs {
 
     private final ObjectStore store;
     private final DeniedManifests deniedManifests;
+    private final TableLogs tableLogs;
     private final PlainDirectories plainDirectories;
     // Several threads expand the directories of one S3 glob.
     private final SortedMap<String, ObjectInfo> matches =
@@ -92,6 +93,7 @@ public final class Globs {
         this.plainDirectories = plainDirectories;
         this.store = store;
         deniedManifests = new DeniedManifests(store);
+        tableLogs = new TableLogs(store);
     }
 
     /**
@@ -121,8 +123,7 @@ public final class Globs {
                         ? findMatches(store, glob, plainDirectories)
                         : findStableMatches(store, glob, plainDirectories, MountTable.SYSTEM);
         LiteralNames.checkBraces(store, glob);
-        TableLogs.checkFiles(
-                store,
+        expansion.tableLogs.checkFiles(
                 glob,
                 expansion.wildcardMatchUris.stream()
                         .filter(uri -> !expansion.listedUris.contains(uri))
@@ -482,6 +483,7 @@ public final class Globs {
             recursivePrefixUris.add(prefix);
         }
         ListPage page = store.listAllPages(prefix, pattern.isRecursive());
+        tableLogs.recordListing(prefix, pattern.isRecursive(), page);
         Listing listing = new Listing(new TreeMap<>(), new TreeSet<>(page.directoryUris()));
         for (ObjectInfo object : page.objects()) {
             // A key that ends in a slash marks a directory.

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.spotline.storage.directory.DirectoryObjectStore;
 import io.spotline.storage.object.ObjectInfo;
+import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.StoreAccessDeniedException;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionDirectoriesTest {
@@ -74,6 +79,65 @@ class PartitionDirectoriesTest {
         createFiles("t/data/0.parquet", "t/" + path);
 
         assertThat(expandGlob("t/data/*.parquet")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "run=*/*.parquet, run=8/0.parquet, run=8/_delta_log/0.json",
+        "t/*/*.parquet, t/day=1/0.parquet, t/metadata/v1.metadata.json",
+        "t/*.parquet, t/0.parquet, t/metadata/v1.metadata.json",
+        "link/*.parquet, t/day=1/0.parquet, t/_delta_log/0.json"
+    })
+    void findsTheLogAroundAnyMatchedFile(String glob, String dataPath, String logPath)
+            throws IOException {
+        createFiles("run=7/0.parquet", dataPath, logPath);
+        Files.createSymbolicLink(
+                directory.resolve("link"), directory.resolve(dataPath).getParent());
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> expandGlob(glob))
+                .withMessageContaining(Path.of(logPath).getParent() + "/");
+    }
+
+    @Test
+    void readsLinksToSelectedFilesOfATable() throws IOException {
+        createFiles("t/0.parquet", "t/_delta_log/0.json", "current/README");
+        Files.createSymbolicLink(
+                directory.resolve("current/0.parquet"), directory.resolve("t/0.parquet"));
+
+        assertThat(expandGlob("current/*.parquet")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "_delta_log/00000000000000000000.json",
+                "_delta_log/_last_checkpoint",
+                ".hoodie/hoodie.properties",
+                "metadata/version-hint.text"
+            })
+    void findsALogThatItMayNotList(String logPath) throws IOException {
+        createFiles("t/data/0.parquet");
+        ObjectStore files = new DirectoryObjectStore();
+        ObjectStore store =
+                (ObjectStore)
+                        Proxy.newProxyInstance(
+                                getClass().getClassLoader(),
+                                new Class<?>[] {ObjectStore.class},
+                                (_, method, arguments) -> {
+                                    if (method.getName().equals("containsEntry")) {
+                                        throw new StoreAccessDeniedException(
+                                                (String) arguments[0], null);
+                                    }
+                                    return method.invoke(files, arguments);
+                                });
+        String glob = StorageUris.formatFileUri(directory) + "/t/data/*.parquet";
+        assertThat(Globs.expandGlob(store, glob)).hasSize(1);
+
+        createFiles("t/" + logPath);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Globs.expandGlob(store, glob))
+                .withMessageContaining("transaction log");
     }
 
     private void createFiles(String... paths) throws IOException {
