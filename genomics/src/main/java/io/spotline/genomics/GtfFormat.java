@@ -15,7 +15,10 @@ import java.util.regex.Pattern;
 public final class GtfFormat extends FeatureFormat {
     private static final Pattern QUOTED_VALUE = Pattern.compile("\"([^\"]*+)\"");
     private static final Pattern VALUE_LIST =
-            Pattern.compile("\"[^\"]*+\"(?:[, ]++\"[^\"]*+\")++(?=[ \t]*+(?:;|$))");
+            Pattern.compile("\"[^\"]*+\"(?:[, ]++\"[^\"]*+\")++(?=[ \t]*+(?:;|$)|[ \t]++#)");
+
+    private static final Pattern VALUE_END = Pattern.compile("\"[ \t]*+;");
+    private static final Pattern SPACED_COMMENT = Pattern.compile("[ \t]#");
 
     public GtfFormat() {}
 
@@ -59,7 +62,7 @@ public final class GtfFormat extends FeatureFormat {
             int valueEnd =
                     isQuoted
                             ? findClosingQuote(text, valueStart)
-                            : findCharacter(text, valueStart, ";\"");
+                            : findUnquotedEnd(text, valueStart);
             if (nameEnd == index
                     || valueStart == nameEnd
                     || valueEnd < 0
@@ -97,10 +100,24 @@ public final class GtfFormat extends FeatureFormat {
         return -1;
     }
 
-    /** A rest with an unpaired quote has the end of a value. */
+    /** A last value without a semicolon ends at a comment. */
+    private static int findUnquotedEnd(String text, int start) {
+        int end = findCharacter(text, start, ";\"");
+        if (text.startsWith(";", end)) {
+            return end;
+        }
+        Matcher comment = SPACED_COMMENT.matcher(text).region(start, end);
+        return comment.find() ? comment.start() : end;
+    }
+
+    /**
+     * An unpaired quote in the rest ends a value, unless a space sets the rest apart and no
+     * semicolon follows a quote in it.
+     */
     private static boolean isComment(String text, int start) {
         return text.charAt(start) == '#'
-                && text.chars().skip(start).filter(character -> character == '"').count() % 2 == 0;
+                && (text.chars().skip(start).filter(character -> character == '"').count() % 2 == 0
+                        || (text.charAt(start - 1) != '"' && !VALUE_END.matcher(text).find(start)));
     }
 
     private static int skipCharacters(String text, int start, String characters) {

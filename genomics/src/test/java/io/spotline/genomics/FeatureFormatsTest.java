@@ -88,6 +88,13 @@ class FeatureFormatsTest {
                     a "1","2"; b "3" "4"     | 1~2~3~4
                     a "x \\"y\\" z"; b "3";  | x \\"y\\" z~3
                     a "x "#12"; b "3"; # "c" | x "#12~3
+                    a "x " #12"; b "3"       | x " #12~3
+                    a "1"; b "2" # 5" end    | 1~2
+                    a "1"; b "2" # 5"        | 1~2
+                    a "1"; b 2 # 5" end      | 1~2
+                    a "1"; b 2 # c           | 1~2
+                    a "1","2" # 5" end       | 1~2
+                    a x #1; b 2              | x #1~2
                     """)
     void readsGtfValuesWithSeveralQuotes(String attributes, String expectedValues)
             throws IOException {
