@@ -48,6 +48,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     // A smaller table stays in the processor's cache.
     private static final int MIN_PREFETCHED_KEY_COUNT = 4096;
     private static final int PREFETCH_COUNT = 64;
+    private static final int MAX_PENDING_BYTES = 1 << 20;
 
     private final String aggregationName;
     private final Aggregation<K, T, P, ?> aggregation;
@@ -74,6 +75,9 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     @SuppressWarnings("UnusedVariable") // The store keeps the JIT from removing the loads.
     private long prefetchedSum;
 
+    // Large values are combined before their batch ends, which changes no later decision.
+    private int deferredCount;
+    private long pendingBytes;
     private int recordCount;
     private long inputBytes;
     private int recordsUntilSizeSample;
@@ -137,10 +141,11 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         try {
             P partial =
                     createPartial == null ? (P) record : requireRecord(createPartial.apply(record));
-            if (remainingBypassCount > 0) {
+            if (remainingBypassCount > 0 && deferredCount == 0) {
                 remainingBypassCount--;
                 partialWriter.emit(partial);
-            } else if (accumulators.size() >= MIN_PREFETCHED_KEY_COUNT && isDeferring) {
+            } else if (deferredCount > 0
+                    || (accumulators.size() >= MIN_PREFETCHED_KEY_COUNT && isDeferring)) {
                 deferPartial(partial);
             } else if (limitsHeap
                     && aggregation.isShared
@@ -165,6 +170,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
         } catch (Throwable cause) {
             throw context.task().recordOperatorFailure(aggregationName, null, cause);
         }
+        deferredCount = 0;
         recordsUntilSizeSample = 0;
         sampledIndex = 0;
         checksUntilAccumulatorSample = 0;
@@ -175,7 +181,11 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     private void deferPartial(P partial) {
         pendingKeys[pendingPartials.size()] = entry.getKeyWord();
         pendingPartials.add(partial);
-        if (pendingPartials.size() == PREFETCH_COUNT) {
+        deferredCount = (deferredCount + 1) % PREFETCH_COUNT;
+        if (fixedPartialBytes == HeapSizes.VARIABLE_BYTES) {
+            pendingBytes += partialEstimator.estimateBytes(partial, /* samplesLists= */ true);
+        }
+        if (deferredCount == 0 || pendingBytes > MAX_PENDING_BYTES) {
             combinePendingPartials();
         }
     }
@@ -183,11 +193,12 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
     /** Has the same effects as the values would have had one by one. */
     private void combinePendingPartials() {
         int count = pendingPartials.size();
-        for (int index = 0; index < count; index++) {
+        int prefetchedCount = accumulators.isEmpty() ? 0 : count;
+        for (int index = 0; index < prefetchedCount; index++) {
             guessedIndexes[index] = keys.guessIndex(pendingKeys[index]);
         }
         long sum = 0;
-        for (int index = 0; index < count; index++) {
+        for (int index = 0; index < prefetchedCount; index++) {
             sum += keys.getKeyWord(guessedIndexes[index]) + touchAccumulator(guessedIndexes[index]);
         }
         prefetchedSum = sum;
@@ -206,6 +217,7 @@ final class CombiningOutput<K, T, P, A> extends BucketOutput<T> {
             }
         }
         pendingPartials.clear();
+        pendingBytes = 0;
     }
 
     /**

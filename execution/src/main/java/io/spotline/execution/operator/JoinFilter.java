@@ -71,7 +71,12 @@ public final class JoinFilter {
      */
     public static <K, T> OutputFactory<T> createFilteredOutput(KeyDefinition<K, T> key) {
         return context -> {
-            JoinFilter filter = context.getSharedTable(JoinFilter.class, () -> readFilter(context));
+            JoinFilter filter =
+                    ResidentFilter.getFilter(
+                            context,
+                            JoinFilter.class,
+                            () -> readFilter(context),
+                            built -> (long) Long.BYTES * built.words.length);
             return filter.firstWordIndexes.length == 1
                     ? ShuffleOutputs.createHashOutput(key).createOperator(context)
                     : context.specializeTemplate(

@@ -46,7 +46,8 @@ public record KeyedParquetReader<T>(ParquetInput<T> format, List<KeyInput<?>> ke
             keySets.add(
                     exceedsLimit
                             ? KeySet.ALL
-                            : side.getSharedTable(input, () -> input.buildSet(side)));
+                            : ResidentFilter.getFilter(
+                                    side, input, () -> input.buildSet(side), KeySet::countBytes));
         }
         StageReaders.createFileReader(format.withKeySets(keySets)).readRecords(context, output);
     }

@@ -9,8 +9,8 @@ import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the heap of all lookup tables of a worker, over its tasks, stages and jobs. A table that
- * does not fit is mapped from disk, which affects no result. Thread-safe.
+ * Limits the heap of all lookup tables and join filters of a worker, over its tasks, stages and
+ * jobs. A table that does not fit is mapped from disk, which affects no result. Thread-safe.
  */
 public final class TableBudget {
     private final long limitBytes;
@@ -56,6 +56,18 @@ public final class TableBudget {
                 }
                 reservedBytes = byteCount;
                 return true;
+            }
+        }
+
+        /**
+         * Sets the reserved size even above the limit, and evicts unused tables to approach that.
+         */
+        public void forceResize(long byteCount) {
+            synchronized (TableBudget.this) {
+                reservedBytes = byteCount;
+                evictTables(
+                        Math.min(
+                                sumBytes(reservations) - limitBytes, sumBytes(listUnusedTables())));
             }
         }
 
@@ -106,11 +118,7 @@ public final class TableBudget {
 
     /** Evicts nothing if the unused tables have fewer than {@code byteCount} bytes. */
     private boolean evictTables(long byteCount) {
-        List<Reservation<?>> unused =
-                reservations.stream()
-                        .filter(reservation -> reservation.userCount == 0)
-                        .sorted(Comparator.comparingLong(reservation -> reservation.lastUseIndex))
-                        .toList();
+        List<Reservation<?>> unused = listUnusedTables();
         if (sumBytes(unused) < byteCount) {
             return false;
         }
@@ -120,6 +128,14 @@ public final class TableBudget {
             unused.get(index).releaseTable();
         }
         return true;
+    }
+
+    /** The least recently used one is first. */
+    private List<Reservation<?>> listUnusedTables() {
+        return reservations.stream()
+                .filter(reservation -> reservation.userCount == 0)
+                .sorted(Comparator.comparingLong(reservation -> reservation.lastUseIndex))
+                .toList();
     }
 
     private static long sumBytes(Collection<Reservation<?>> reservations) {

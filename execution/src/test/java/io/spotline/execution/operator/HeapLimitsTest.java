@@ -16,6 +16,7 @@ import io.spotline.format.partition.Compression;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,8 @@ class HeapLimitsTest {
     record Words(long key, List<String> words) {}
 
     record Blob(long id, byte[] bytes) {}
+
+    record Text(long id, String text) {}
 
     @Test
     @SuppressWarnings({
@@ -88,11 +91,37 @@ class HeapLimitsTest {
                 .containsExactly("heap heap heap heap ");
     }
 
+    @Test
+    void countsAJoinFilterInTheBudgetOfTheTables() throws Exception {
+        // The tables have 440 kB, of which the filter takes 300 and the lookup table 200.
+        Options options = new Options(1, 660_000, Compression.NONE);
+        Job job =
+                pipeline ->
+                        addLookup(
+                                        pipeline,
+                                        createNumbers(pipeline, 1, 1).map(String.class, _ -> ""),
+                                        10)
+                                .keyByLong(_ -> 0)
+                                .join(
+                                        createNumbers(pipeline, 200_000, 1)
+                                                .keyByLong(number -> number),
+                                        String.class,
+                                        (location, _) -> location)
+                                .writeText("locations", text -> text);
+
+        assertThat(runJob(job, options).getLines("locations")).containsExactly("disk ");
+    }
+
     /** Appends the location of a table that counts as 0.3 of the budget of {@link #ONE_SLOT}. */
-    @SuppressWarnings({"ReferenceEquality", "IdentityBinaryExpression"})
     private static Dataset<String> addLookup(Pipeline pipeline, Dataset<String> locations) {
+        return addLookup(pipeline, locations, 150);
+    }
+
+    @SuppressWarnings({"ReferenceEquality", "IdentityBinaryExpression"})
+    private static Dataset<String> addLookup(
+            Pipeline pipeline, Dataset<String> locations, int rowCount) {
         return locations.flatMapWithLookup(
-                pipeline.range(150)
+                pipeline.range(rowCount)
                         .map(Blob.class, id -> new Blob(id, new byte[10_000]))
                         .keyByLong(Blob::id),
                 String.class,
@@ -213,6 +242,38 @@ class HeapLimitsTest {
 
         assertThat(result.getLines("ids")).hasSize(20);
         assertThat(result.partitions().getFirst().getRecordCount()).isGreaterThan(20);
+    }
+
+    @Test
+    void defersFewLargeValuesOfLongKeys() throws Exception {
+        int smallCount = 20_000;
+        AtomicInteger pendingCount = new AtomicInteger();
+        AtomicInteger maxPendingCount = new AtomicInteger();
+        Job job =
+                pipeline ->
+                        createNumbers(pipeline, smallCount + 64, 1)
+                                .map(
+                                        Text.class,
+                                        index -> {
+                                            if (index < smallCount) {
+                                                return new Text(index / 4, "");
+                                            }
+                                            maxPendingCount.accumulateAndGet(
+                                                    pendingCount.incrementAndGet(), Math::max);
+                                            return new Text(0, "A".repeat(600_000));
+                                        })
+                                .keyByLong(Text::id)
+                                .reduceByKey(
+                                        (first, last) -> {
+                                            pendingCount.addAndGet(last.text.isEmpty() ? 0 : -1);
+                                            return first;
+                                        })
+                                .map(Long.class, Text::id)
+                                .writeTsv("ids");
+
+        assertThat(runJob(job, LARGE_BUDGET).getLines("ids")).hasSize(smallCount / 4);
+        // Two values wait, and one that becomes an accumulator is never merged.
+        assertThat(maxPendingCount.get()).isBetween(1, 3);
     }
 
     @Test

@@ -28,6 +28,21 @@ class TableBudgetTest {
     }
 
     @Test
+    void evictsAllUnusedTablesForAFilterThatExceedsTheLimit() {
+        TableBudget.Reservation<String> used = addTable(60);
+        TableBudget.Reservation<String> unused = addTable(30);
+        unused.endUse();
+
+        budget.openReservation().forceResize(10);
+        assertThat(unused.isReleased()).isFalse();
+        budget.openReservation().forceResize(50);
+
+        assertThat(unused.isReleased()).isTrue();
+        assertThat(used.beginUse()).isEqualTo("table");
+        assertThat(budget.openReservation().tryResize(1, /* mayEvict= */ true)).isFalse();
+    }
+
+    @Test
     void countsAReleasedTableUntilItsLastUseEnds() {
         TableBudget.Reservation<String> table = addTable(100);
         TableBudget.Reservation<String> added = budget.openReservation();

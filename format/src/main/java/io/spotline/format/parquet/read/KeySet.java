@@ -75,6 +75,10 @@ public final class KeySet {
         }
     }
 
+    public long countBytes() {
+        return (long) Long.BYTES * (bitmap.length + filter.length);
+    }
+
     /** Returns 1 if the set has {@code key}, and otherwise 0, without a branch on the result. */
     int countKey(long key) {
         long wordIndex = key >>> 6;
