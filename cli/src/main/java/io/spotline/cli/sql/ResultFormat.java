@@ -4,9 +4,11 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonPrimitive;
 import io.spotline.cli.display.Table;
 import io.spotline.sql.runtime.Formats;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +46,9 @@ public enum ResultFormat {
         StringBuilder text =
                 new StringBuilder(
                         this == CSV && hasHeader ? Formats.formatCsvRow(names, ",") + "\n" : "");
+        List<String> keys = createUniqueKeys(names);
         for (List<JsonElement> row : rows) {
-            text.append(this == CSV ? formatCsvRow(row) : formatObject(names, row)).append('\n');
+            text.append(this == CSV ? formatCsvRow(row) : formatObject(keys, row)).append('\n');
         }
         return text.toString();
     }
@@ -57,6 +60,21 @@ public enum ResultFormat {
             return "";
         }
         return values.equals(List.of("")) ? "\"\"" : Formats.formatCsvRow(values, ",");
+    }
+
+    /** A parser would keep one value of a repeated key, so a later one gets a suffix such as _1. */
+    private static List<String> createUniqueKeys(List<String> names) {
+        Set<String> keys = new LinkedHashSet<>();
+        for (String name : names) {
+            String key = name;
+            for (int number = 1;
+                    keys.contains(key) || (number > 1 && names.contains(key));
+                    number++) {
+                key = name + "_" + number;
+            }
+            keys.add(key);
+        }
+        return List.copyOf(keys);
     }
 
     private static String formatObject(List<String> names, List<JsonElement> row) {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.ByteSource;
 import io.spotline.protocol.message.ResultColumn;
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -38,6 +40,19 @@ class RowPrinterTest {
         assertThat(batchLengths).allMatch(length -> length < 1.1 * RowPrinter.MAX_BATCH_CHAR_COUNT);
         assertThat(lineCounts.stream().mapToLong(Long::longValue).sum())
                 .isEqualTo(format == ResultFormat.JSON ? 500 : 501);
+    }
+
+    @Test
+    void givesEqualNamesDistinctJsonKeys() throws Exception {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+
+        RowPrinter.printRows(
+                List.of(createColumn("id"), createColumn("id"), createColumn("id_1")),
+                ByteSource.wrap("[1,2,3]\n".getBytes(UTF_8)),
+                ResultFormat.JSON,
+                new PrintStream(output, /* autoFlush= */ true, UTF_8));
+
+        assertThat(output.toString(UTF_8)).isEqualTo("{\"id\":1,\"id_2\":2,\"id_1\":3}\n");
     }
 
     private static ResultColumn createColumn(String name) {
