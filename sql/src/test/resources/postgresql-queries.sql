@@ -17,7 +17,11 @@ SELECT sum(i & 7) / 2, bit_or(i) / 2 FROM t
 SELECT sum(n) / count(*) FROM generate_series(1, 4) n
 SELECT n FROM generate_series(2147483646, 2147483647) n
 SELECT n FROM generate_series(2147483647, 2147483648) n
-SELECT n * n FROM generate_series(50000, 50001) n
+SELECT n * n + 1 FROM generate_series(40000, 40001) n
+SELECT sum(n * n) / count(*) FROM generate_series(1, 50000) n WHERE n < 5
+SELECT sum(k * id) / count(*) FROM generate_series(1, 50000) k, t WHERE k < 5
+SELECT sum(n::BIGINT * n) / count(*) FROM generate_series(1, 50000) n WHERE n < 5
+SELECT n * n % 7 FROM generate_series(1, 50000) n WHERE n < 5
 SELECT id / nullif(i, 0.0), id / nullif(i, f), id / nullif(i, b) FROM t
 SELECT sum(tile) / 2 FROM (SELECT ntile(2) OVER (ORDER BY id) AS tile FROM t) tiles
 SELECT coalesce(r, 0), CASE WHEN r > 0 THEN r ELSE 0.1 END, r IN (0.1, 0.2), r IN (0.1), r = 0.1, r IN (0.1, n) FROM t
@@ -75,3 +79,17 @@ WITH s0 AS (SELECT id AS x FROM t), s1 AS (SELECT CASE WHEN x > 0 THEN x - 1 WHE
 -- WHERE without FROM
 SELECT 'no calls', 1 IS DISTINCT FROM 2, (SELECT 1 AS from WHERE false) WHERE NOT EXISTS (SELECT 1 FROM t WHERE id < 0)
 SELECT count(*) FILTER (WHERE true) WHERE false UNION ALL SELECT (SELECT id WHERE p) FROM t WHERE id < 3
+-- A quotient of exact numbers rounds its ties away from zero.
+SELECT round(avg(x)), avg(x)::INTEGER, round(-avg(x)), round(avg(x) * 5), round(avg(x::FLOAT8)), avg(x::FLOAT8)::INTEGER FROM (VALUES (2), (3)) v(x)
+SELECT round(share), share::BIGINT, round(5 / 2.0) FROM (SELECT coalesce(100.0 * x / 8, 0) AS share FROM (VALUES (1), (5)) v(x)) shares
+SELECT round(avg(x) OVER ()), round((SELECT avg(y) FROM (VALUES (0), (1)) w(y))) FROM (VALUES (2), (3)) v(x)
+-- Conditions guard lateral and nested subqueries.
+SELECT y FROM (VALUES (0), (1)) v(x) JOIN LATERAL (SELECT max(i / x) AS y FROM generate_series(1, 2) i) s ON true WHERE x > 0
+SELECT y FROM (VALUES (0), (1)) v(x) JOIN LATERAL (SELECT max(i / x) AS y FROM generate_series(1, 2) i) s ON x > 0
+SELECT y, z FROM (VALUES (0), (1)) v(x) LEFT JOIN LATERAL (SELECT i / x AS y FROM generate_series(1, 2) i ORDER BY 1 LIMIT 1) s ON true, LATERAL (SELECT sum(i / y) AS z FROM generate_series(1, 2) i) u WHERE x > 0
+SELECT y FROM (SELECT x FROM (VALUES (0), (1), (2)) v(x) ORDER BY x LIMIT 2) v, LATERAL (SELECT max(i / x) AS y FROM generate_series(1, 2) i) s WHERE x > 0
+SELECT y FROM (VALUES (0, 5), (1, 6)) v(x, k), (VALUES (6), (7)) w(m), LATERAL (SELECT max(i / x) AS y FROM generate_series(1, 2) i WHERE i < m) s WHERE k = m
+SELECT m, y FROM (VALUES (0), (1)) v(x) JOIN LATERAL (SELECT i AS y FROM generate_series(0, 2) i WHERE i >= x ORDER BY i LIMIT 1) s ON true RIGHT JOIN (VALUES (0), (1), (2)) w(m) ON m = x WHERE x IS DISTINCT FROM 0
+SELECT (SELECT CASE WHEN v.x > 0 THEN (SELECT max(i / v.x) FROM generate_series(1, 2) i) END) FROM (VALUES (0), (1)) v(x)
+SELECT (SELECT (SELECT max(i / v.x) FROM generate_series(1, 2) i) FROM generate_series(1, 1) j WHERE j = v.x) FROM (VALUES (0), (1)) v(x)
+SELECT (SELECT count(*) FROM generate_series(1, 2) j WHERE v.x = 0 OR EXISTS (SELECT 1 FROM generate_series(1, 2) i WHERE i / v.x = j)) FROM (VALUES (0), (2)) v(x)

@@ -108,6 +108,7 @@ public final class SideOutputs {
         TsvColumns both = first.toBuilder().mergeFrom(second).build();
         return TsvColumns.newBuilder()
                 .setHasAmbiguousValue(both.getHasAmbiguousValue())
+                .setHasCsvRows(both.getHasCsvRows())
                 .addAllPeriodColumns(new TreeSet<>(both.getPeriodColumnsList()))
                 .addAllNullColumns(new TreeSet<>(both.getNullColumnsList()))
                 .build();

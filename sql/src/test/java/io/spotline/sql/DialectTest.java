@@ -22,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DialectTest {
     private static QueryChecker checker;
@@ -60,6 +59,10 @@ class DialectTest {
                     CREATE VIEW a AS SELECT 1 x; CREATE VIEW b AS SELECT * FROM a NATURAL JOIN (SELECT 2 x, 4 y) c; CREATE OR REPLACE VIEW a AS SELECT 2 x, 3 y; SELECT * FROM b, a => [2,4,2,3]
                     CREATE VIEW a AS SELECT 1 x; CREATE OR REPLACE VIEW a AS SELECT 1 x, 2 y; CREATE VIEW b AS WITH w AS (SELECT * FROM a) SELECT * FROM w; CREATE OR REPLACE VIEW a AS SELECT 3 x, 4 y, 5 z; SELECT * FROM b => [3,4]
                     CREATE VIEW a AS SELECT 1 x; CREATE VIEW b AS SELECT y FROM a; CREATE OR REPLACE VIEW a AS SELECT 2 y; SELECT * FROM b => [2]
+                    SELECT i * i, (i + 1) * 7919 * 7919, i * 7919 % 1009 * 100000000, abs(-i) * i FROM generate_series(300000, 300000) g(i) => [90000000000,18813231010561,41900000000,90000000000]
+                    WITH w AS (SELECT i + 1 AS j, min(i) AS k FROM generate_series(99999, 99999) g(i) GROUP BY i) SELECT j * j, k * c FROM w, (VALUES (100000)) v(c) => [10000000000,9999900000]
+                    SELECT sum(a), sum(b) FROM (VALUES 1, 2) x(a), (VALUES ROW(3)) y(b) CROSS JOIN (VALUES -1) z(c) WHERE a IN (VALUES 1, 2 UNION ALL VALUES 7) => [3,6]
+                    SELECT (values - 1), abs(values), (values) FROM (SELECT 2 AS values) v LIMIT 1. => [1,2,2]
                     SELECT 0.3 / 0.1, round(1.005::DOUBLE, 2), 2.5::INT, 2.5::DOUBLE::INT => [3,1.01,3,2]
                     SELECT 1e15::DOUBLE, 1e14::DOUBLE, 1e-5::DOUBLE, 'NaN'::DOUBLE > 1e308, 1.0::DOUBLE::TEXT => [1e+15,100000000000000,1e-05,true,"1"]
                     SELECT sum(x) FROM (VALUES (9223372036854775807), (9223372036854775807)) v(x) => [18446744073709551614]
@@ -281,7 +284,6 @@ class DialectTest {
     }
 
     @Test
-    @ExpectedToFail("A subquery in FROM is computed for the rows before WHERE.")
     void evaluatesALateralSubqueryOnlyForTheRowsThatWhereKeeps() throws Exception {
         assertThat(
                         checker.queryLines(
@@ -307,6 +309,16 @@ class DialectTest {
                         .collect(Collectors.joining(", "));
 
         checker.assertSameRows("SELECT id FROM t1 WHERE id IN (" + values + ")");
+    }
+
+    @Test
+    void acceptsParametersAsThePositionsOfSubstring() throws Exception {
+        CompiledScript script =
+                checker.compileScript(
+                        "SELECT substring('abcd', $start, $count), substring('abcd' FROM $start) FETCH FIRST ROW ONLY",
+                        Map.of("start", "2", "count", "1"));
+        assertThat(checker.queryLines(script, QueryChecker.DEFAULT_OPTIONS))
+                .containsExactly("[\"b\",\"bcd\"]");
     }
 
     @Test

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The table functions and COPY. */
 class FileTablesTest extends CheckerFixture {
@@ -178,8 +177,6 @@ class FileTablesTest extends CheckerFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            "The product has the type DECIMAL(38, 36), and Parquet files get at most 38 digits.")
     void copiesAProductOfWideDecimals() throws Exception {
         checker.runScript(
                 checker.compileScript(
@@ -188,6 +185,25 @@ class FileTablesTest extends CheckerFixture {
                 QueryChecker.DEFAULT_OPTIONS,
                 directory.resolve("out"));
         assertThat(checker.queryLines("SELECT column1 = 125 FROM read_parquet('ROOT/out/a')"))
+                .containsExactly("[true]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sum(x * y)", "max(x * y * x) + 1", "round(max(x * y), 34)", "max(z)"})
+    void copiesValuesThatDeriveFromWideProducts(String value) throws Exception {
+        String query =
+                """
+                SELECT %s AS total FROM (VALUES (1234567.891::DECIMAL(38, 18), 10.5::DECIMAL(38, 18),
+                  0.123456789012345678901234567890123456::DECIMAL(38, 36))) v(x, y, z)"""
+                        .formatted(value);
+        checker.runScript(
+                checker.compileScript("COPY (%s) TO 'a'".formatted(query), Map.of()),
+                QueryChecker.DEFAULT_OPTIONS,
+                directory.resolve("out"));
+        assertThat(
+                        checker.queryLines(
+                                "SELECT total = (%s) FROM read_parquet('ROOT/out/a')"
+                                        .formatted(query)))
                 .containsExactly("[true]");
     }
 

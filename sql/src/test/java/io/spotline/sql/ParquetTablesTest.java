@@ -80,4 +80,68 @@ class ParquetTablesTest {
                     "SELECT CAST(x AS VARCHAR) FROM read_parquet('ROOT/t/**') WHERE id = 2");
         }
     }
+
+    @Test
+    void refusesDurationsOfDifferentUnits() throws Exception {
+        // pyarrow's schemas of x, a duration, and y, a list of them.
+        String seconds =
+                "/////9AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAIAAABwAAAABAAAAKj///8AAAEMFAAAABwAAAAEAAAAAQAAABQAAAABAAAAeQAAAAQABAAEAAAA1P///wAAARIQAAAAGAAAAAQAAAAAAAAABAAAAGl0ZW0AAAAAyv///wAAAAAQABQACAAGAAcADAAAABAAEAAAAAAAARIQAAAAGAAAAAQAAAAAAAAAAQAAAHgABgAIAAYABgAAAAAAAAAAAAAA";
+        String milliseconds =
+                "/////8AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAIAAABoAAAABAAAALD///8AAAEMFAAAABgAAAAEAAAAAQAAABAAAAABAAAAeQAAAKT////Y////AAABEhAAAAAYAAAABAAAAAAAAAAEAAAAaXRlbQAAAADM////EAAUAAgABgAHAAwAAAAQABAAAAAAAAESEAAAABgAAAAEAAAAAAAAAAEAAAB4AAAABAAEAAQAAAA=";
+        try (QueryChecker checker = new QueryChecker(directory)) {
+            String copy =
+                    "COPY (SELECT 5::BIGINT x, [5::BIGINT] y) TO 'ROOT/%s.parquet' (KV_METADATA {'ARROW:schema': '%s'})";
+            checker.runDuckDb(copy.formatted("a", seconds));
+            checker.runDuckDb(copy.formatted("b", seconds));
+            checker.runDuckDb(copy.formatted("c", milliseconds));
+
+            assertThat(checker.queryLines("SELECT sum(x) FROM read_parquet('ROOT/[ab].parquet')"))
+                    .containsExactly("[10]");
+            assertThat(checker.queryLines("SELECT count(*) FROM read_parquet('ROOT/*.parquet')"))
+                    .containsExactly("[3]");
+            for (String column : List.of("x", "y")) {
+                assertThatThrownBy(
+                                () ->
+                                        checker.queryLines(
+                                                "SELECT %s FROM read_parquet('ROOT/*.parquet')"
+                                                        .formatted(column)))
+                        .hasMessageContainingAll("duration", "second", "millisecond");
+            }
+            record Row(long x) {}
+            String glob = directory + "/*.parquet";
+            assertThatThrownBy(
+                            () ->
+                                    LocalRunner.runJob(
+                                            pipeline ->
+                                                    pipeline.readParquet(glob, Row.class)
+                                                            .writeTsv("rows"),
+                                            Map.of(),
+                                            directory.resolve("out")))
+                    .hasMessageContainingAll("duration", "c.parquet");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            textBlock =
+                    """
+                    2024-01-01%2010%3A00%3A00.000000 | '2024-01-01 10:00:00'
+                    2024-01-01T10:00Z                | '2024-01-01T10:00Z'
+                    2024-01-01 10:00 +01:00          | '2024-01-01 10:00 +01:00'
+                    2024-01-01T10                    | '2024-01-01T10'
+                    """)
+    void findsATimeInADirectory(String directoryValue, String literal) throws Exception {
+        try (QueryChecker checker = new QueryChecker(directory)) {
+            Path partition = Files.createDirectory(directory.resolve("time=" + directoryValue));
+            checker.runDuckDb("COPY (SELECT 1 x) TO '%s/a.parquet'".formatted(partition));
+
+            assertThat(
+                            checker.queryLines(
+                                    "SELECT x FROM read_parquet('ROOT/*/*.parquet') WHERE time = "
+                                            + literal))
+                    .containsExactly("[1]");
+        }
+    }
 }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ordinary queries take seconds at sizes at which a quadratic plan would take many minutes. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -141,7 +140,6 @@ class QueryGrowthTest extends CheckerFixture {
     }
 
     @Test
-    @ExpectedToFail("The domain of each lateral join repeats the one before it.")
     void addsAConstantNumberOfStepsForEachLateralJoinOfAChain() throws Exception {
         checker.createTable("events", "SELECT range + 1 AS id FROM range(20)");
         IntFunction<String> createQuery =
@@ -155,6 +153,12 @@ class QueryGrowthTest extends CheckerFixture {
 
         assertThat(countPlanLines(createQuery.apply(6)))
                 .isLessThan(3 * countPlanLines(createQuery.apply(3)));
+        assertThat(
+                        checker.queryLines(
+                                createQuery
+                                        .apply(30)
+                                        .replace("SELECT * ", "SELECT sum(s15.id), max(s30.id) ")))
+                .containsExactly("[15,0]");
     }
 
     private static String createLateralQuery(String join, int joinCount) {

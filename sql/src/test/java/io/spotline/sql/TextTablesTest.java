@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.spotline.api.TsvOptions;
+import io.spotline.execution.local.LocalRunner;
 import io.spotline.format.source.SourceReader;
 import io.spotline.format.source.TsvFormat;
 import io.spotline.protocol.message.PinnedFile;
@@ -13,12 +14,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A conversion of text is exact or fails, and so is the match of a name. */
 class TextTablesTest extends CheckerFixture {
@@ -293,25 +294,166 @@ class TextTablesTest extends CheckerFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            "COPY writes a lone null as an empty quoted field, because readers skip blank lines.")
     void readsBackAnEmptyTextInAnOnlyColumn() throws Exception {
-        copyEmptyText();
-        assertThat(checker.queryLines("SELECT * FROM read_csv('ROOT/out/a', header => true)"))
-                .containsExactly("[\"a\"]", "[\"\"]", "[null]");
+        runCopy("COPY (VALUES ('a'), (''), (NULL)) TO 'a.csv'");
+        runCopy("COPY (VALUES (''), ('a'), (NULL)) TO 'b.csv' (HEADER false)");
+        Files.copy(directory.resolve("out/a/part-00000.csv"), directory.resolve("copy.csv"));
+
+        for (String path : List.of("out/a", "copy.csv")) {
+            assertThat(
+                            checker.queryLines(
+                                    "SELECT * FROM read_csv('ROOT/%s', header => true)"
+                                            .formatted(path)))
+                    .containsExactly("[\"a\"]", "[\"\"]", "[null]");
+        }
+        assertThat(checker.queryLines("SELECT * FROM read_csv('ROOT/out/b', header => false)"))
+                .containsExactly("[\"\"]", "[\"a\"]", "[null]");
     }
 
-    private void copyEmptyText() throws Exception {
+    @Test
+    void readsAQuotedNullInAnOnlyColumnWithCrLf() throws Exception {
+        Files.writeString(directory.resolve("a.csv"), "x\r\na\r\n\"\"\r\n\r\n");
+        assertThat(queryCsv("*", "")).containsExactly("[\"a\"]", "[null]");
+    }
+
+    private void runCopy(String script) throws Exception {
         checker.runScript(
-                checker.compileScript("COPY (VALUES ('a'), (''), (NULL)) TO 'a.csv'", Map.of()),
+                checker.compileScript(script, Map.of()),
                 QueryChecker.DEFAULT_OPTIONS,
                 directory.resolve("out"));
     }
 
+    record Texts(@Nullable String first, @Nullable String second) {}
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsThePeriodsAndNullsOfCopyInTheTsvReaders(boolean hasHeader) throws Exception {
+        runCopy(
+                "COPY (SELECT * FROM (VALUES ('.', NULL), (NULL, NULL), (NULL, '.')) v(first, second)) TO 'a' (FORMAT tsv, HEADER %s)"
+                        .formatted(hasHeader));
+        String glob = directory.resolve("out/a").toString();
+
+        LocalRunner.runJob(
+                pipeline ->
+                        (hasHeader
+                                        ? pipeline.readTsvWithHeader(glob, Texts.class)
+                                        : pipeline.readTsv(glob, Texts.class))
+                                .writeText("rows", row -> row.first() + " " + row.second()),
+                Map.of(),
+                directory.resolve("read"));
+
+        assertThat(directory.resolve("read/rows/part-00000.txt"))
+                .hasContent(". null\nnull null\nnull .\n");
+    }
+
     @Test
-    void failsToWriteAnEmptyTextThatWouldBeReadAsNull() {
-        assertThatThrownBy(this::copyEmptyText)
-                .hasMessageContaining("cannot distinguish an empty text from null");
+    void refusesTheEmptyTextOfCopyInATsvFileWithoutItsManifest() throws Exception {
+        Path file = Files.writeString(directory.resolve("a.tsv"), "a\t\"\"\n");
+        assertThatThrownBy(
+                        () ->
+                                LocalRunner.runJob(
+                                        pipeline ->
+                                                pipeline.readTsv(file.toString(), Texts.class)
+                                                        .writeTsv("rows"),
+                                        Map.of(),
+                                        directory.resolve("read")))
+                .hasMessageContainingAll("quotes", "readCsv");
+    }
+
+    @Test
+    void refusesToJoinTheLinesBetweenStrayQuotesOfATsvFile() throws Exception {
+        Path file = directory.resolve("a.csv");
+        Files.writeString(file, "id\tnote\tn\n1\t\"open\t5\n2\tb\t6\n3\t12\"\t7\n");
+        assertThatThrownBy(() -> queryCsv("count(*)", ""))
+                .hasMessageContainingAll("line 2", "stray quotes");
+
+        Files.writeString(file, "id\tnote\tn\n1\t\"a\nb\"\t5\n2\t\"c\td\"\t6\n");
+        assertThat(queryCsv("count(*)", "")).containsExactly("[2]");
+        runCopy("COPY (SELECT 1 AS id, E'a\\nb\\tc' AS note) TO 'a.tsv'");
+        assertThat(checker.queryLines("SELECT count(*) FROM read_csv('ROOT/out/a')"))
+                .containsExactly("[1]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    900        | 1,250
+                    9          | 10,5
+                    $900       | $1,250.00
+                    9%         | 10%
+                    900        | #DIV/0!
+                    900        | None
+                    0.5        | <0.01
+                    01/02/2024 | 31/01/2024
+                    01.02.2024 | 31.01.2024 10:00
+                    2024-02-01 | 31-Jan-2024
+                    2024/2/1   | 2024/10/1
+                    2024-02-01 | NA
+                    1E2        | 2E1
+                    """)
+    void refusesToOrderFormattedNumbersAndDatesAsText(String first, String second)
+            throws Exception {
+        Files.writeString(
+                directory.resolve("a.csv"), "id,x\n1,%s\n2,\"%s\"\n".formatted(first, second));
+        String table = "WITH t AS (SELECT id, x FROM read_csv('ROOT/a.csv') GROUP BY 1, 2) ";
+
+        for (String query :
+                List.of(
+                        "SELECT max(x) FROM t",
+                        "SELECT * FROM (SELECT x FROM t UNION ALL SELECT NULL) u ORDER BY 1",
+                        "SELECT id FROM t WHERE coalesce(x, '') > '1'",
+                        "SELECT rank() OVER (ORDER BY x) FROM t")) {
+            assertThatThrownBy(() -> checker.queryLines(table + query), query)
+                    .hasMessageContainingAll("\"x\"", "is text because of");
+        }
+        assertThat(
+                        checker.queryLines(
+                                table
+                                        + "SELECT x FROM t WHERE x NOT LIKE '%s' OR id = 2 ORDER BY x || ''"
+                                                .formatted(first)))
+                .containsExactly("[\"" + second + "\"]");
+        assertThat(
+                        checker.queryLines(
+                                "SELECT max(x) FROM read_csv('ROOT/a.csv', header => true, all_varchar => true)"))
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "10,2,X",
+                "007,010,12",
+                "NA,-,None",
+                "2024/01/31,2024/02/01",
+                "5%,high",
+                "+15555550100"
+            })
+    void ordersOtherTextAsText(String values) throws Exception {
+        Files.writeString(directory.resolve("a.csv"), "x\n" + values.replace(',', '\n'));
+        assertThat(queryCsv("x", "ORDER BY x"))
+                .containsExactlyElementsOf(
+                        Stream.of(values.split(",")).sorted().map("[\"%s\"]"::formatted).toList());
+    }
+
+    @Test
+    void refusesToEquateADateWithTextInAnotherNotation() throws Exception {
+        Files.writeString(directory.resolve("a.csv"), "x,y\n31/01/2024,2024-01-31\nNA,NA\n");
+        assertThat(queryCsv("count(*)", "WHERE x = '31/01/2024' AND y = '2024-01-31'"))
+                .containsExactly("[1]");
+        assertThatThrownBy(() -> queryCsv("count(*)", "WHERE x = '2024-01-31'"))
+                .hasMessageContaining("31/01/2024");
+    }
+
+    @Test
+    void readsANullMarkerAmongTheScoresOfBedAsNull() throws Exception {
+        String rows = "chr1\t1\t2\ta\t900\nchr1\t1\t2\tb\t1000\nchr1\t1\t2\tc\t%s\n";
+        String query = "SELECT max(score), count(score) FROM read_bed('ROOT/a.bed')";
+        Files.writeString(directory.resolve("a.bed"), rows.formatted("NA"));
+        assertThat(checker.queryLines(query)).containsExactly("[1000,2]");
+        Files.writeString(directory.resolve("a.bed"), rows.formatted("1,250"));
+        assertThatThrownBy(() -> checker.queryLines(query)).hasMessageContaining("1,250");
     }
 
     /** The identities decide which stages a later job may reuse. */

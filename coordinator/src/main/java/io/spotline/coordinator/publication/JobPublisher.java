@@ -565,7 +565,9 @@ public final class JobPublisher {
                 parts,
                 output.hasTsvColumns()
                         ? new TsvValues(
-                                columns.getPeriodColumnsList(), columns.getNullColumnsList())
+                                columns.getPeriodColumnsList(),
+                                columns.getNullColumnsList(),
+                                columns.getHasCsvRows())
                         : null,
                 output.getTaskIndexesList());
     }

@@ -350,7 +350,9 @@ public final class LocalRunner {
                 columns == null
                         ? null
                         : new TsvValues(
-                                columns.getPeriodColumnsList(), columns.getNullColumnsList()));
+                                columns.getPeriodColumnsList(),
+                                columns.getNullColumnsList(),
+                                columns.getHasCsvRows()));
     }
 
     private void writeRejects(List<SideOutputs.StageSum> sums, String outputName)

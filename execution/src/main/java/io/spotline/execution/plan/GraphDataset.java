@@ -294,12 +294,9 @@ final class GraphDataset<T> implements Dataset<T> {
             toBranchDirectory(outputName).writeText(formatLine, options);
             return;
         }
-        addTextSink(
-                        "writeText",
-                        outputName,
-                        options.getFileSuffix(".txt"),
-                        LineFormat.createTextFormat(formatLine),
-                        options)
+        LineFormat<T> format = LineFormat.createTextFormat(formatLine);
+        graph.addLineFormat(format);
+        addTextSink("writeText", outputName, options.getFileSuffix(".txt"), format, options)
                 .addFunctions(formatLine);
     }
 

@@ -76,6 +76,10 @@ final class LineBuffer {
         values.addValue(columnIndex, value);
     }
 
+    void trackCsvRow() {
+        values.addCsvRow();
+    }
+
     TsvColumns takeColumns() {
         return values.takeColumns();
     }

@@ -1,5 +1,6 @@
 package io.spotline.format.sink;
 
+import io.spotline.api.CsvRowFormatter;
 import io.spotline.api.TsvOptions;
 import java.util.function.Function;
 
@@ -32,7 +33,15 @@ public abstract sealed class LineFormat<T> permits LineFormat.TextLineFormat, Ts
         }
 
         @Override
+        public boolean tracksValues() {
+            return formatLine instanceof CsvRowFormatter;
+        }
+
+        @Override
         void appendLine(T record, LineBuffer buffer) {
+            if (tracksValues()) {
+                buffer.trackCsvRow();
+            }
             String line = formatLine.apply(record);
             if (line == null) {
                 throw new IllegalArgumentException("formatLine returned null for " + record);

@@ -14,6 +14,11 @@ public final class TsvValueTracker {
     private final BitSet periodColumns = new BitSet();
     private final BitSet nullColumns = new BitSet();
     private boolean hasAmbiguousValue;
+    private boolean hasCsvRows;
+
+    void addCsvRow() {
+        hasCsvRows = true;
+    }
 
     /** {@code value} is a {@code String}, a {@code byte[]} or a {@code Character}. */
     public void addValue(int columnIndex, @Nullable Object value) {
@@ -48,11 +53,13 @@ public final class TsvValueTracker {
     public TsvColumns takeColumns() {
         TsvColumns columns =
                 TsvColumns.newBuilder()
-                        .setHasAmbiguousValue(hasAmbiguousValue)
+                        .setHasAmbiguousValue(hasAmbiguousValue || hasCsvRows)
+                        .setHasCsvRows(hasCsvRows)
                         .addAllPeriodColumns(periodColumns.stream().boxed().toList())
                         .addAllNullColumns(nullColumns.stream().boxed().toList())
                         .build();
         hasAmbiguousValue = false;
+        hasCsvRows = false;
         periodColumns.clear();
         nullColumns.clear();
         return columns;

@@ -92,6 +92,7 @@ public final class CommittedInputs {
     private static TsvColumns convertToColumns(TsvValues values) {
         return TsvColumns.newBuilder()
                 .setHasAmbiguousValue(true)
+                .setHasCsvRows(values.hasCsvRows())
                 .addAllPeriodColumns(values.periodColumns())
                 .addAllNullColumns(values.nullColumns())
                 .build();

@@ -22,12 +22,15 @@ public final class CsvFormat<T> implements InputFormat<T> {
      * @param isAtFileStart whether no line precedes the header
      * @param hasQuotedTitle whether the section's title is quoted; if not, {@code "[a]"}, which
      *     needs no quotes, is a value
+     * @param endsWithLoneLineFeed whether there is a line of names, and it ends with LF but not
+     *     CRLF
      */
     private record Header(
             CsvLayout layout,
             List<Integer> fieldIndexes,
             boolean isAtFileStart,
-            boolean hasQuotedTitle) {}
+            boolean hasQuotedTitle,
+            boolean endsWithLoneLineFeed) {}
 
     private final Class<T> type;
     private final CsvOptions options;
@@ -127,7 +130,8 @@ public final class CsvFormat<T> implements InputFormat<T> {
                     new CsvLayout(options, columnCount),
                     IntStream.range(0, columnCount).boxed().toList(),
                     isAtFileStart,
-                    hasQuotedTitle);
+                    hasQuotedTitle,
+                    /* endsWithLoneLineFeed= */ false);
         }
         for (; rows.readRow(); isAtFileStart = false) {
             if (!rows.isBlank() && rows.countFilledFields() > 0) {
@@ -138,7 +142,8 @@ public final class CsvFormat<T> implements InputFormat<T> {
                         new CsvLayout(options, columnCount),
                         IntStream.of(parser.findFieldIndexes(names)).boxed().toList(),
                         isAtFileStart,
-                        hasQuotedTitle);
+                        hasQuotedTitle,
+                        rows.endsWithLineFeed() && !rows.endsWithCrLf());
             }
         }
         return null;
@@ -195,6 +200,13 @@ public final class CsvFormat<T> implements InputFormat<T> {
         CsvLayout layout = header.layout();
         int[] fieldIndexes = header.fieldIndexes().stream().mapToInt(Integer::intValue).toArray();
         boolean hasSections = options.section().isPresent();
+        boolean isCopy = WrittenColumns.hasCsvRows(split);
+        // In an only column, COPY writes null as "" too, and ends only an empty text with CRLF.
+        if (layout.columnCount() == 1 && (isCopy || header.endsWithLoneLineFeed())) {
+            rows.enableEmptyTextRows();
+        }
+        boolean rejectsStrayQuotes =
+                options.rejectsStrayQuotes() && !isCopy && layout.columnCount() > 1;
         while (rows.readRow()) {
             if (hasSections
                     && isSectionTitle(rows)
@@ -212,6 +224,10 @@ public final class CsvFormat<T> implements InputFormat<T> {
             try {
                 if (!layout.hasExpectedColumns(rows)) {
                     throw layout.createColumnException(rows);
+                }
+                if (rejectsStrayQuotes && rows.consistsOfUnquotedRows(layout.columnCount())) {
+                    throw rows.createRowException(
+                            "a quoted value spans lines that are complete rows without quoting, so it may come from stray quotes; remove them, or quote the names of the header if the file has quoting");
                 }
                 rows.unescapeQuotes();
                 record = parser.parseRow(rows, fieldIndexes);

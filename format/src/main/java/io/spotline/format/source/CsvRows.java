@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class CsvRows extends ByteFields implements Closeable {
     private boolean isInputEnded;
     private boolean isSplitEnded;
     private boolean isQuotingEnabled = true;
+    private boolean hasEmptyTextRows;
     private long lineNumber;
     private long nextLineNumber;
 
@@ -294,6 +296,35 @@ final class CsvRows extends ByteFields implements Closeable {
         return buffer[position - 1] == LINE_FEED;
     }
 
+    boolean endsWithCrLf() {
+        return position - rowStart > 1
+                && buffer[position - 2] == CARRIAGE_RETURN
+                && endsWithLineFeed();
+    }
+
+    /**
+     * Makes {@code ""} a value rather than null in each later row of one field that ends with CRLF.
+     */
+    void enableEmptyTextRows() {
+        hasEmptyTextRows = true;
+    }
+
+    /**
+     * Returns whether the row has several lines, each of which would have {@code fieldCount} fields
+     * without quoting. Call it before {@link #unescapeQuotes}.
+     */
+    boolean consistsOfUnquotedRows(int fieldCount) {
+        if (!hasQuotedField || hasDoubledQuote || countInnerLineFeeds() == 0) {
+            return false;
+        }
+        Pattern separatorPattern = Pattern.compile(new String(separator, UTF_8), Pattern.LITERAL);
+        return new String(copyRowContent(), UTF_8)
+                .lines()
+                .filter(line -> !line.isEmpty())
+                .allMatch(
+                        line -> separatorPattern.matcher(line).results().count() == fieldCount - 1);
+    }
+
     private boolean crossesSplitEnd() {
         return getOffset() > input.getSplitLength();
     }
@@ -324,7 +355,7 @@ final class CsvRows extends ByteFields implements Closeable {
     @Override
     public boolean isNull(int index) {
         return nullMarker == null
-                ? getLength(index) == 0
+                ? getLength(index) == 0 && !(hasEmptyTextRows && endsWithCrLf())
                 : !isQuoted(index) && equalsField(index, nullMarker);
     }
 

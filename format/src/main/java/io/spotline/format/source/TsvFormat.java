@@ -78,14 +78,15 @@ public final class TsvFormat<T> implements InputFormat<T> {
             // With a null marker, a row of only tabs is a record of empty strings or of nulls.
             boolean skipsEmptyRows = hasHeader && options.nullMarker().isEmpty() && !isDescribed;
             boolean keepsBlankLines =
-                    columnNames.size() == 1 && written.isValue(0, /* isEmpty= */ true);
+                    columnNames.size() == 1
+                            && (written.isValue(0, /* isEmpty= */ true)
+                                    || WrittenColumns.hasCsvRows(split));
             boolean mayHaveCsvQuotes = WrittenColumns.mayHaveCsvQuotes(split, options);
             boolean hasLiteralQuotes =
                     options.hasLiteralQuotes()
-                            || isDescribed
-                            || (!hasHeader
-                                    && !mayHaveCsvQuotes
-                                    && WrittenColumns.isCommitted(split));
+                            || (!mayHaveCsvQuotes
+                                    && (isDescribed
+                                            || (!hasHeader && WrittenColumns.isCommitted(split))));
             IntegerRowFactory<T> integerRows = parser.getIntegerRowFactory();
             long[] integers = new long[columnNames.size()];
             while (true) {
@@ -184,14 +185,15 @@ public final class TsvFormat<T> implements InputFormat<T> {
         }
     }
 
-    /** Spreadsheets quote a value with a list separator or a quote, and double its own quotes. */
+    /** Writers of CSV quote an empty value, and one with a list separator or a doubled quote. */
     private static boolean isQuotedCell(String text) {
         if (text.length() < 2 || !text.endsWith("\"")) {
             return false;
         }
         String content = text.substring(1, text.length() - 1);
         return !content.replace("\"\"", "").contains("\"")
-                && content.chars().anyMatch(character -> ",;\"".indexOf(character) >= 0);
+                && (content.isEmpty()
+                        || content.chars().anyMatch(character -> ",;\"".indexOf(character) >= 0));
     }
 
     private List<String> readHeader(FileSplit split) throws IOException {

@@ -29,16 +29,18 @@ final class WrittenColumns {
             return;
         }
         TsvColumns columns = getObject(split).getTsvColumns();
+        boolean hasCsvRows = columns.getHasCsvRows();
         RecordComponent[] components = type.getRecordComponents();
         for (int index = 0; index < components.length; index++) {
             Class<?> componentType = components[index].getType();
             int fieldIndex = fieldIndexes[index];
             boolean isString = componentType == String.class || componentType == byte[].class;
             emptyValueFields.set(
-                    fieldIndex, isString && !options.nullMarker().equals(Optional.of("")));
+                    fieldIndex,
+                    isString && !hasCsvRows && !options.nullMarker().equals(Optional.of("")));
             if ((isString || componentType == Character.class)
                     && options.nullMarker().isEmpty()
-                    && columns.getPeriodColumnsList().contains(fieldIndex)) {
+                    && (hasCsvRows || columns.getPeriodColumnsList().contains(fieldIndex))) {
                 periodValueFields.set(fieldIndex);
                 ambiguousFields.set(fieldIndex, columns.getNullColumnsList().contains(fieldIndex));
             }
@@ -56,14 +58,21 @@ final class WrittenColumns {
     }
 
     /**
-     * Returns whether a field's leading quote can be that of SQL's COPY. The manifest describes an
-     * output of {@code writeTsv} with such a value, unless it has a null marker.
+     * Returns whether a field's leading quote can be that of SQL's COPY, whose parts were unmarked
+     * up to release 0.5.0. The manifest describes an output of {@code writeTsv} with such a value,
+     * unless it has a null marker.
      */
     static boolean mayHaveCsvQuotes(FileSplit split, TsvOptions options) {
-        return isCommitted(split)
-                && !isDescribed(split)
-                && options.nullMarker().orElse("").isEmpty()
+        return (hasCsvRows(split)
+                        || (isCommitted(split)
+                                && !isDescribed(split)
+                                && options.nullMarker().orElse("").isEmpty()))
                 && TSV_PART_NAME.matcher(split.getFileUri()).find();
+    }
+
+    /** Returns whether the manifest marks the file as a part of SQL's COPY. */
+    static boolean hasCsvRows(FileSplit split) {
+        return getObject(split).getTsvColumns().getHasCsvRows();
     }
 
     /**

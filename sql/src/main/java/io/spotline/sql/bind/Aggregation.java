@@ -133,7 +133,7 @@ final class Aggregation {
                 return fold.column();
             }
         }
-        target.add(new Fold(new Column(merge.getName(), state.type()), state, merge));
+        target.add(new Fold(Column.createFor(merge.getName(), state), state, merge));
         return target.getLast().column();
     }
 

@@ -43,6 +43,9 @@ final class Decorrelator {
         }
     }
 
+    // No later condition reaches into a shared plan, so a small one is copied instead.
+    private static final int MAX_REPEATED_NODE_COUNT = 12;
+
     private final Plan left;
     private final Plan domainSource;
     private final Set<Column> correlated;
@@ -70,11 +73,20 @@ final class Decorrelator {
                         ? demand.guard
                         : Literal.TRUE;
         Plan base = needsExactDomain ? demand.rows : demand.base;
+        // Each join of a chain would otherwise multiply the size of the plan.
+        boolean sharesLeft =
+                !correlated.isEmpty() && Sharing.countRepeatedNodes(base) > MAX_REPEATED_NODE_COUNT;
         boolean hasBase =
-                !Sharing.isOrderSensitive(base)
+                !sharesLeft
+                        && !Sharing.isOrderSensitive(base)
                         && base.getColumns().containsAll(correlated)
                         && base.getColumns().containsAll(guard.findColumns());
-        this.left = correlated.isEmpty() || hasBase ? left : Sharing.shareIfOrderSensitive(left);
+        this.left =
+                correlated.isEmpty() || hasBase
+                        ? left
+                        : sharesLeft
+                                ? Sharing.sharePlan(left)
+                                : Sharing.shareIfOrderSensitive(left);
         domainSource = (hasBase ? base : this.left).addFilter(List.of(guard));
     }
 
@@ -87,7 +99,7 @@ final class Decorrelator {
                         : new Demand(
                                 skipJoins(left, correlated, /* isExact= */ false),
                                 skipJoins(left, correlated, /* isExact= */ true),
-                                Literal.TRUE);
+                                selectGuard(condition, left));
         Decorrelator decorrelator = new Decorrelator(left, demand, right);
         Optional<Plan> fused =
                 kind == JoinKind.INNER && !decorrelator.correlated.isEmpty()
@@ -107,6 +119,19 @@ final class Decorrelator {
                                         decorrelator::pushDomain,
                                         condition,
                                         null));
+    }
+
+    /**
+     * Returns the terms of a join's {@code condition} that can be checked on {@code left} alone.
+     */
+    private static Expression selectGuard(Expression condition, Plan left) {
+        return Operation.createAnd(
+                Operation.splitConjuncts(condition).stream()
+                        .filter(
+                                term ->
+                                        left.getColumns().containsAll(term.findColumns())
+                                                && !Failures.mayFail(term))
+                        .toList());
     }
 
     /**
@@ -131,7 +156,9 @@ final class Decorrelator {
     @SuppressWarnings("ReferenceEquality") // A domain has the instance of its source.
     private static boolean containsInput(Plan plan, Plan input) {
         return plan == input
-                || plan.getInputs().stream().anyMatch(other -> containsInput(other, input));
+                || (!(plan instanceof Plan.Shared)
+                        && plan.getInputs().stream()
+                                .anyMatch(other -> containsInput(other, input)));
     }
 
     /** Returns whether {@code plan} has exactly one row for any outer values. */

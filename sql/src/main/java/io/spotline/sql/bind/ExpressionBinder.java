@@ -392,7 +392,14 @@ record ExpressionBinder(
         List<Expression> arguments = new ArrayList<>();
         ExpressionBinder remaining = this;
         for (SqlNode operand : call.getOperandList()) {
-            arguments.add(remaining.bindExpression(operand));
+            Expression argument = remaining.bindExpression(operand);
+            // A quoted literal there is a pattern in PostgreSQL, but a parameter can be only a
+            // number.
+            boolean isPosition =
+                    name.equals("substring")
+                            && !arguments.isEmpty()
+                            && operand instanceof SqlDynamicParam;
+            arguments.add(isPosition ? Casts.coerceValue(argument, Scalar.BIGINT) : argument);
             if (name.equals("coalesce") || name.equals("ifnull")) {
                 remaining = remaining.addGuard(Operation.createIsNull(arguments.getLast()));
             } else if (name.equals("if")) {

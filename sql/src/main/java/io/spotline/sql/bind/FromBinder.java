@@ -10,6 +10,7 @@ import io.spotline.sql.plan.Operation;
 import io.spotline.sql.plan.Operator;
 import io.spotline.sql.plan.Plan;
 import io.spotline.sql.plan.Plan.JoinKind;
+import io.spotline.sql.plan.Provenance;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.table.TableArguments;
@@ -30,6 +31,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlUnnestOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Binds a FROM clause inside the {@code outer} scope. */
 record FromBinder(Context context, Scope outer) {
@@ -39,8 +41,13 @@ record FromBinder(Context context, Scope outer) {
                 .toList();
     }
 
-    /** Calcite gives a comma the precedence of JOIN, but SQL gives it a lower one. */
-    Relation bindFrom(SqlNode from) {
+    /**
+     * Calcite gives a comma the precedence of JOIN, but SQL gives it a lower one.
+     *
+     * @param where the condition that the caller applies to the result
+     */
+    Relation bindFrom(SqlNode from, @Nullable SqlNode where) {
+        LateralGuards guards = new LateralGuards(context, outer, where);
         List<SqlJoin> joins = new ArrayList<>();
         SqlNode first = from;
         while (first instanceof SqlJoin join) {
@@ -51,7 +58,11 @@ record FromBinder(Context context, Scope outer) {
         Relation current = bindItem(first, outer);
         for (SqlJoin join : joins) {
             if (join.getJoinType() == JoinType.COMMA) {
-                earlier = earlier == null ? current : joinAll(join, earlier, current);
+                earlier =
+                        earlier == null
+                                ? current
+                                : joinAll(
+                                        join, guards.filterLeft(earlier, current.plan()), current);
                 current = bindItem(join.getRight(), outer.withFields(earlier.fields()));
             } else {
                 Relation left = current;
@@ -60,13 +71,36 @@ record FromBinder(Context context, Scope outer) {
                                 Plan.concatLists(
                                         earlier == null ? List.of() : earlier.fields(),
                                         left.fields()));
+                Relation right = bindItem(join.getRight(), lateral);
+                boolean isGuarded =
+                        keepsLeftValues(joins.subList(joins.indexOf(join), joins.size()));
                 current =
                         context.bindAt(
                                 join.getRight(),
-                                () -> bindJoin(join, left, bindItem(join.getRight(), lateral)));
+                                () ->
+                                        bindJoin(
+                                                join,
+                                                isGuarded
+                                                        ? guards.filterLeft(left, right.plan())
+                                                        : left,
+                                                right));
             }
         }
-        return earlier == null ? current : joinAll(from, earlier, current);
+        return earlier == null
+                ? current
+                : joinAll(from, guards.filterLeft(earlier, current.plan()), current);
+    }
+
+    /** Returns whether no join before the next comma replaces a value of its left side. */
+    private static boolean keepsLeftValues(List<SqlJoin> joins) {
+        return joins.stream()
+                .takeWhile(join -> join.getJoinType() != JoinType.COMMA)
+                .noneMatch(
+                        join -> join.getJoinType().generatesNullsOnLeft() || mergesColumns(join));
+    }
+
+    private static boolean mergesColumns(SqlJoin join) {
+        return join.isNatural() || join.getConditionType() == JoinConditionType.USING;
     }
 
     private Relation joinAll(SqlNode node, Relation left, Relation right) {
@@ -101,7 +135,7 @@ record FromBinder(Context context, Scope outer) {
                 item,
                 () ->
                         switch (item.getKind()) {
-                            case JOIN -> bindFrom(item);
+                            case JOIN -> bindFrom(item, null);
                             case AS -> bindAlias((SqlCall) item, lateral);
                             case IDENTIFIER -> bindNamedQuery(item.toString());
                             case LATERAL ->
@@ -174,11 +208,20 @@ record FromBinder(Context context, Scope outer) {
                     .bindCall(bindItem(input, outer));
         }
         Plan.Project table = context.tableFunctions().planCall(bindArguments(name, operands));
+        // Only the table's columns have their provenance, and only its values show a struct's text.
+        boolean hasProvenance =
+                table.getColumns().stream()
+                        .anyMatch(column -> !Provenance.deriveFrom(column).equals(Provenance.NONE));
         List<Field> fields =
                 table.assignments().stream()
-                        .map(column -> new Field(column.column().getName(), column.value()))
+                        .map(
+                                column ->
+                                        new Field(
+                                                column.column().getName(),
+                                                hasProvenance ? column.column() : column.value()))
                         .toList();
-        return new Relation(table.input(), fields).projectFields("", List.of());
+        return new Relation(hasProvenance ? table : table.input(), fields)
+                .projectFields("", List.of());
     }
 
     private TableArguments bindArguments(String functionName, List<SqlNode> operands) {
@@ -228,13 +271,20 @@ record FromBinder(Context context, Scope outer) {
         List<Field> fields = new ArrayList<>(concatFields(left, right));
         QueryBlock block = new QueryBlock(context, left.plan());
         Expression condition =
-                join.isNatural() || join.getConditionType() == JoinConditionType.USING
+                mergesColumns(join)
                         ? bindUsing(join, left, right, fields)
                         : new ExpressionBinder(
                                         context, outer.withFields(List.copyOf(fields)), block)
                                 .bindFilter(join.getCondition());
         if (kind == JoinKind.INNER) {
-            block.setPlan(Decorrelator.joinLateral(kind, left.plan(), right.plan(), Literal.TRUE));
+            Relation guarded =
+                    new LateralGuards(
+                                    context,
+                                    outer,
+                                    mergesColumns(join) ? null : join.getCondition())
+                            .filterLeft(left, right.plan());
+            block.setPlan(
+                    Decorrelator.joinLateral(kind, guarded.plan(), right.plan(), Literal.TRUE));
             block.addFilter(condition);
             return new Relation(block.getPlan(), fields);
         }

@@ -55,11 +55,14 @@ final class NamedRelations {
         Relation relation = sharedRelations.get(query);
         if (relation == null) {
             enclosingQueries.push(query);
-            relation =
-                    new QueryBinder(query.context(), query.scope())
-                            .bindQuery(query.query())
-                            .share();
-            enclosingQueries.pop();
+            try {
+                relation =
+                        new QueryBinder(query.context(), query.scope())
+                                .bindQuery(query.query())
+                                .share();
+            } finally {
+                enclosingQueries.pop();
+            }
             if (relation.plan() instanceof Plan.Shared) {
                 sharedRelations.put(query, relation);
             }

@@ -12,6 +12,7 @@ import io.spotline.sql.plan.Fold;
 import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Operation;
 import io.spotline.sql.plan.Plan;
+import io.spotline.sql.plan.Provenance;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SortKey;
 import io.spotline.sql.plan.WindowCall;
@@ -136,7 +137,8 @@ record QueryBinder(Context context, Scope scope) {
             columns.add(
                     new Column(
                             names.isEmpty() ? "column" + (index + 1) : names.get(index).name(),
-                            values.getFirst().type()));
+                            values.getFirst().type(),
+                            Provenance.mergeAlternatives(values)));
         }
         return columns;
     }

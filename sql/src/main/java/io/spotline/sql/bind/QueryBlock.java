@@ -1,15 +1,19 @@
 package io.spotline.sql.bind;
 
+import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
+import io.spotline.sql.plan.Failures;
 import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Operation;
 import io.spotline.sql.plan.Plan;
+import io.spotline.sql.plan.Sharing;
 import io.spotline.sql.plan.SortKey;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -157,12 +161,8 @@ final class QueryBlock {
     }
 
     private Plan joinPending(Pending pending) {
-        Decorrelator.Demand demand = new Decorrelator.Demand(base, filtered, pending.guard);
-        if (pending.mark != null) {
-            return Decorrelator.joinExists(plan, demand, pending.plan, pending.mark);
-        } else if (pending.plan instanceof Plan.Aggregate aggregate) {
-            aggregate.getColumns().forEach(pendingByColumn::remove);
-            return Decorrelator.joinAggregate(plan, demand, aggregate);
+        if (!isWindow(pending)) {
+            return joinSubquery(pending);
         }
         // One shuffle serves all functions of a window whose arguments are available.
         Plan.Window window = (Plan.Window) pending.plan;
@@ -178,5 +178,33 @@ final class QueryBlock {
         }
         calls.forEach(call -> pendingByColumn.remove(call.column()));
         return new Plan.Window(plan, window.partition(), window.order(), calls);
+    }
+
+    private Plan joinSubquery(Pending pending) {
+        Plan left = plan;
+        Plan subquery = pending.plan;
+        Decorrelator.Demand demand = new Decorrelator.Demand(base, filtered, pending.guard);
+        Set<Column> outerColumns = subquery.findFreeColumns();
+        plan.getColumns().forEach(outerColumns::remove);
+        if (!outerColumns.isEmpty()
+                && Failures.mayFail(subquery)
+                && !Sharing.hasCorrelatedUse(subquery)) {
+            // As columns of this block, an outer query's values are subject to its conditions.
+            List<Assignment> copies = outerColumns.stream().map(Assignment::createFor).toList();
+            Map<Expression, Expression> replacements = new HashMap<>();
+            copies.forEach(copy -> replacements.put(copy.value(), copy.column()));
+            left = plan.addColumns(copies);
+            subquery = subquery.mapAllExpressions(value -> value.substitute(replacements));
+            demand =
+                    new Decorrelator.Demand(
+                            base.addColumns(copies),
+                            filtered.addColumns(copies),
+                            pending.guard.substitute(replacements));
+        }
+        if (pending.mark != null) {
+            return Decorrelator.joinExists(left, demand, subquery, pending.mark);
+        }
+        subquery.getColumns().forEach(pendingByColumn::remove);
+        return Decorrelator.joinAggregate(left, demand, (Plan.Aggregate) subquery);
     }
 }

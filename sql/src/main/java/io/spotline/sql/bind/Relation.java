@@ -25,7 +25,7 @@ record Relation(Plan plan, List<Field> fields) {
 
     private static Assignment createAssignment(String name, Expression value) {
         Expression resolved = Casts.resolveUnknown(value);
-        return new Assignment(new Column(name, resolved.type()), resolved);
+        return new Assignment(Column.createFor(name, resolved), resolved);
     }
 
     /**

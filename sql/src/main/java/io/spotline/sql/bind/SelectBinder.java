@@ -59,7 +59,8 @@ final class SelectBinder {
         Relation input =
                 select.getFrom() == null
                         ? new Relation(Plan.Range.createSingleRow(), List.of())
-                        : new FromBinder(context, outer).bindFrom(select.getFrom());
+                        : new FromBinder(context, outer)
+                                .bindFrom(select.getFrom(), select.getWhere());
         scope = outer.withFields(input.fields());
         block = new QueryBlock(context, input.plan());
         rowBinder = new ExpressionBinder(context, scope, block);

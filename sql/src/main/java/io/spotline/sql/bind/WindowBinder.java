@@ -300,7 +300,7 @@ final class WindowBinder {
     }
 
     private static Column createColumn(Expression argument) {
-        return new Column("window", argument.type());
+        return Column.createFor("window", argument);
     }
 
     private Expression addCall(WindowCall call) {

@@ -47,7 +47,7 @@ record BatchFunctionLowering(JobBuilder job, Plan.MapBatches call) {
     private static Component describeArgument(Assignment argument, Rows input) {
         Expression value = argument.value();
         return new Component(
-                argument.column().type(),
+                argument.column().type().toStored(),
                 FunctionClass.isNullable(value, input.columns()),
                 false,
                 argument.column().getName());

@@ -2,6 +2,7 @@ package io.spotline.sql.codegen;
 
 import static io.spotline.sql.plan.SqlType.Scalar.VARCHAR;
 
+import io.spotline.api.CsvRowFormatter;
 import io.spotline.api.Dataset;
 import io.spotline.api.OutputOptions.Compression;
 import io.spotline.sql.codegen.RowType.Component;
@@ -160,7 +161,7 @@ public final class JobGenerator {
                                 .mapToObj(
                                         index ->
                                                 new Component(
-                                                        columns.get(index).type().toExternal(),
+                                                        columns.get(index).type().toStored(),
                                                         true,
                                                         false,
                                                         names.get(index)))
@@ -187,7 +188,12 @@ public final class JobGenerator {
                 "writeText",
                 rows.dataset(),
                 output.name(),
-                job.createFunction(rows.columns()).returnValue(Function.class, line),
+                job.createFunction(rows.columns())
+                        .returnValue(
+                                output.format() instanceof Output.Format.Csv
+                                        ? CsvRowFormatter.class
+                                        : Function.class,
+                                line),
                 options);
     }
 }

@@ -182,7 +182,13 @@ record ScanLowering(JobBuilder job, Plan.Scan scan, List<Operand> keyConditions)
                         "createCsvOptions",
                         csv.separator(),
                         csv.hasHeader(),
-                        csv.skipsEmptyRows() ? null : csv.nullMarker());
+                        // In an only column, "" is null.
+                        csv.skipsEmptyRows()
+                                        || (scan.table().columns().size() == 1
+                                                && csv.nullMarker().isEmpty())
+                                ? null
+                                : csv.nullMarker(),
+                        csv.mayLackQuoting());
         return convert.wrapDataset(
                 job.define.addCall(
                         Steps.class,

@@ -14,6 +14,7 @@ import io.spotline.sql.plan.Expression;
 import io.spotline.sql.plan.Fold;
 import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Operation;
+import io.spotline.sql.plan.Provenance;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.Simplifier;
 import io.spotline.sql.plan.SqlType;
@@ -203,7 +204,7 @@ public final class AggregateFunctions {
                                     Aggregates.class,
                                     "selectPercentile",
                                     value.type().toExternal(),
-                                    collectValues(value),
+                                    collectValues(Comparisons.rejectFormattedText(value)),
                                     requireConstant(second, DOUBLE),
                                     Literal.createBoolean(isDescending)));
             default -> throw new QueryException(name + " is unsupported with OVER");
@@ -223,7 +224,8 @@ public final class AggregateFunctions {
 
     private Expression sumValues(Expression argument) {
         Expression value = ScalarFunctions.resolveNumber(argument);
-        if (value.type() == INTEGER) {
+        if (value.type() == INTEGER
+                || Provenance.deriveFrom(value) instanceof Provenance.SeriesTerm) {
             return addFold(Casts.castValue(value, BIGINT), Integers.class, "add");
         }
         return value.type().isFloatingPoint()
@@ -232,7 +234,9 @@ public final class AggregateFunctions {
                         Casts.widenValue(
                                 Casts.toWideDecimal(value),
                                 Decimal.createCapped(
-                                        Decimal.MAX_PRECISION,
+                                        Math.max(
+                                                Decimal.MAX_PRECISION,
+                                                Casts.getDecimalType(value).precision()),
                                         Casts.getDecimalType(value).scale())),
                         Decimals.class,
                         "add");

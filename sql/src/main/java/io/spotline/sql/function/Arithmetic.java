@@ -12,6 +12,7 @@ import static io.spotline.sql.plan.SqlType.Scalar.UNKNOWN;
 import io.spotline.sql.plan.Call;
 import io.spotline.sql.plan.Expression;
 import io.spotline.sql.plan.Literal;
+import io.spotline.sql.plan.Provenance;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.SqlType.Decimal;
@@ -55,7 +56,21 @@ public enum Arithmetic {
             return left.type() == REAL && right.type() == REAL
                     ? Casts.castValue(result, REAL)
                     : result;
-        } else if (this == MODULO && isIntegerTerm(left) && right.type().isInteger()) {
+        } else if (left.type().isInteger()
+                && right.type().isInteger()
+                && needsWideTerm(left, right)) {
+            Expression result =
+                    Call.create(
+                            Integers.class,
+                            getMethodName(),
+                            BIGINT,
+                            Casts.widenInteger(left),
+                            Casts.widenInteger(right));
+            return this == MODULO ? Casts.castValue(result, right.type()) : result;
+        } else if (this == MODULO
+                && isIntegerTerm(left)
+                && Provenance.deriveFrom(left).equals(Provenance.NONE)
+                && right.type().isInteger()) {
             // The remainder fits the divisor's type, even if the dividend overflows an INTEGER.
             return Casts.castValue(createCall(widenTerm(left), right), right.type());
         } else if (left.type().isInteger() && right.type().isInteger()) {
@@ -68,6 +83,17 @@ public enum Arithmetic {
                     operands.getLast());
         }
         return createDecimalCall(left, right);
+    }
+
+    /**
+     * Returns whether the result is a term of a series, and it or an operand can exceed INTEGER.
+     */
+    private boolean needsWideTerm(Expression left, Expression right) {
+        return Provenance.deriveFromIntegers(getMethodName(), List.of(left, right))
+                        instanceof Provenance.SeriesTerm(double maxMagnitude)
+                && (left.type() == BIGINT
+                        || right.type() == BIGINT
+                        || (maxMagnitude > Integer.MAX_VALUE && this != DIVIDE && this != MODULO));
     }
 
     /** Returns whether {@code value} is a sum, difference or product of two INTEGER values. */

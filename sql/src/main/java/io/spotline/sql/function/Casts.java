@@ -16,6 +16,7 @@ import io.spotline.sql.plan.Expression;
 import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Operation;
 import io.spotline.sql.plan.Operator;
+import io.spotline.sql.plan.Provenance;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.Simplifier;
 import io.spotline.sql.plan.SqlType;
@@ -59,7 +60,20 @@ public final class Casts {
         List<Expression> resolved =
                 values.stream().<Expression>map(value -> resolveNumber(value, values)).toList();
         SqlType type = findCommonType(resolved);
-        return resolved.stream().map(value -> widenValue(value, type)).toList();
+        return resolved.stream()
+                .map(
+                        value ->
+                                value.type() == INTEGER && type == BIGINT
+                                        ? widenInteger(value)
+                                        : widenValue(value, type))
+                .toList();
+    }
+
+    /** Converts implicitly, which keeps the {@link Provenance} of {@code value}, unlike CAST. */
+    static Expression widenInteger(Expression value) {
+        return value.type() == INTEGER
+                ? Call.create(Integers.class, "widenInteger", BIGINT, value)
+                : value;
     }
 
     /**
@@ -323,7 +337,15 @@ public final class Casts {
         }
         return source == INTEGER
                 ? Call.create(Integers.class, "toLong", BIGINT, value)
-                : Call.create(Doubles.class, "toLong", BIGINT, castValue(value, DOUBLE));
+                : Call.create(
+                        Doubles.class, "toLong", BIGINT, roundToInteger(castValue(value, DOUBLE)));
+    }
+
+    /** Rounds a DOUBLE, with the ties of the type that PostgreSQL gives {@code value}. */
+    static Expression roundToInteger(Expression value) {
+        return Provenance.deriveFrom(value) instanceof Provenance.ExactQuotient
+                ? Call.create(Doubles.class, "roundAwayFromZero", DOUBLE, value)
+                : Call.create(StrictMath.class, "rint", DOUBLE, value);
     }
 
     private static Expression castToDecimal(Expression value, Decimal target) {

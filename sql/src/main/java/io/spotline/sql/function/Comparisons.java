@@ -10,9 +10,11 @@ import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Operation;
 import io.spotline.sql.plan.Operator;
 import io.spotline.sql.plan.Plan;
+import io.spotline.sql.plan.Provenance;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.runtime.Dates;
+import io.spotline.sql.runtime.TextValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +30,32 @@ public final class Comparisons {
         if (operands.getFirst().type() == INTERVAL) {
             throw new QueryException("comparing intervals is unsupported");
         }
+        if (operator.compareTo(Operator.LESS) >= 0
+                || (operands.stream().anyMatch(Comparisons::isDateText)
+                        && operands.stream().anyMatch(Comparisons::hasOtherNotation))) {
+            operands.forEach(Comparisons::rejectFormattedText);
+        }
         return Operation.create(operator, BOOLEAN, operands);
+    }
+
+    private static boolean hasOtherNotation(Expression value) {
+        return Provenance.deriveFrom(value) instanceof Provenance.FormattedText text
+                && text.hasOtherNotation();
+    }
+
+    private static boolean isDateText(Expression value) {
+        return value instanceof Literal(String text, _) && TextValues.parseTimestamp(text) != null;
+    }
+
+    /** Returns {@code value}, unless its order or equality as text differs from that by value. */
+    static Expression rejectFormattedText(Expression value) {
+        if (Provenance.deriveFrom(value)
+                instanceof Provenance.FormattedText(String name, String example, _)) {
+            throw new QueryException(
+                    "the column \"%s\" is text because of values such as '%.80s', so it would not compare by value; declare a null marker with nullstr, convert the text with replace or split_part and a cast, or write \"%1$s\" || '' to compare the text"
+                            .formatted(name, example));
+        }
+        return value;
     }
 
     /** Returns {@code left} with the type that PostgreSQL's operator for the two types takes. */
@@ -100,6 +127,6 @@ public final class Comparisons {
                 || type instanceof SqlType.Struct) {
             throw new QueryException("sorting by " + type + " is unsupported");
         }
-        return Casts.resolveUnknown(value);
+        return Casts.resolveUnknown(rejectFormattedText(value));
     }
 }

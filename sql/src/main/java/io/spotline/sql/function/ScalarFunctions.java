@@ -510,7 +510,8 @@ public final class ScalarFunctions {
             return values.getFirst();
         } else if (values.size() > 2) {
             // The expression for a pair has each value twice.
-            SqlType type = Comparisons.requireSortable(values.getFirst()).type();
+            values.forEach(Comparisons::requireSortable);
+            SqlType type = values.getFirst().type();
             return Casts.fromExternal(
                     Call.create(
                             Lists.class,
@@ -526,7 +527,7 @@ public final class ScalarFunctions {
                         methodName,
                         left.type(),
                         Comparisons.requireSortable(left),
-                        right);
+                        Comparisons.requireSortable(right));
         return Operation.create(Operator.COALESCE, left.type(), List.of(selected, left, right));
     }
 
@@ -553,6 +554,9 @@ public final class ScalarFunctions {
                 arguments.size() == 1 ? ZERO : Casts.coerceValue(arguments.getLast(), INTEGER);
         if (value.type().isFloatingPoint() || (value.type().isInteger() && arguments.size() == 1)) {
             value = Casts.castValue(value, DOUBLE);
+            if (arguments.size() == 1 && integerMethodName.equals("rint")) {
+                return Casts.roundToInteger(value);
+            }
             return arguments.size() == 1 && !integerMethodName.isEmpty()
                     ? Call.create(StrictMath.class, integerMethodName, DOUBLE, value)
                     : Call.create(Doubles.class, methodName, DOUBLE, value, digitCount);

@@ -4,68 +4,69 @@ import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Output;
 import io.spotline.sql.plan.Plan;
+import io.spotline.sql.plan.Sharing;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Removes the columns and operators that nothing uses. */
 final class ColumnPruner {
-    private final BiFunction<Plan.Shared, Set<Column>, Plan> narrowShared;
+    // The columns that the uses of each shared plan need; null to leave shared plans as they are.
+    private final @Nullable Map<Object, Set<Column>> columnsBySharedId;
+    private final Map<Object, Plan> resultsBySharedId = new HashMap<>();
+    private boolean hasNewUse;
 
-    private ColumnPruner(BiFunction<Plan.Shared, Set<Column>, Plan> narrowShared) {
-        this.narrowShared = narrowShared;
+    private ColumnPruner(@Nullable Map<Object, Set<Column>> columnsBySharedId) {
+        this.columnsBySharedId = columnsBySharedId;
     }
 
     /** The result has those of the {@code required} columns that {@code plan} has, and others. */
     static Plan pruneColumns(Plan plan, Set<Column> required) {
-        return new ColumnPruner((shared, _) -> shared).prunePlan(plan, required);
+        return new ColumnPruner(null).prunePlan(plan, required);
     }
 
     /** Leaves each shared plan the columns that any of its uses needs. */
     static List<Output> pruneSharedColumns(List<Output> outputs) {
-        Set<List<Object>> uses = new HashSet<>();
-        ColumnPruner pruner =
-                new ColumnPruner(
-                        (shared, required) -> {
-                            shared.columns().stream()
-                                    .filter(required::contains)
-                                    .forEach(column -> uses.add(List.of(shared.id(), column)));
-                            uses.add(List.of(shared.id()));
-                            return new Plan.Shared(
-                                    shared.id(),
-                                    shared.input(),
-                                    shared.columns().stream()
-                                            .filter(
-                                                    column ->
-                                                            uses.contains(
-                                                                    List.of(shared.id(), column)))
-                                            .toList());
-                        });
+        Map<Object, Set<Column>> columnsBySharedId = new HashMap<>();
         // A later use can need more columns, and then so can the shared plans below it.
         while (true) {
-            int useCount = uses.size();
-            List<Output> pruned =
-                    outputs.stream()
-                            .map(
-                                    output ->
-                                            output.withPlan(
-                                                    output.locateErrors(
-                                                            () ->
-                                                                    pruner.prunePlan(
-                                                                            output.plan(),
-                                                                            Set.copyOf(
-                                                                                    output
-                                                                                            .columns())))))
-                            .toList();
-            if (uses.size() == useCount) {
-                return uses.isEmpty() ? outputs : pruned;
+            ColumnPruner pruner = new ColumnPruner(columnsBySharedId);
+            List<Output> pruned = outputs.stream().map(pruner::pruneOutput).toList();
+            if (!pruner.hasNewUse) {
+                return columnsBySharedId.isEmpty() ? outputs : pruned;
             }
         }
     }
 
+    private Output pruneOutput(Output output) {
+        return output.withPlan(
+                output.locateErrors(() -> prunePlan(output.plan(), Set.copyOf(output.columns()))));
+    }
+
+    private Plan pruneShared(Plan.Shared shared, Set<Column> required) {
+        if (columnsBySharedId == null) {
+            return shared;
+        }
+        Set<Column> used = columnsBySharedId.computeIfAbsent(shared.id(), _ -> new HashSet<>());
+        hasNewUse |= used.addAll(shared.columns().stream().filter(required::contains).toList());
+        return Sharing.mapSharedPlans(
+                shared,
+                resultsBySharedId,
+                _ ->
+                        new Plan.Shared(
+                                shared.id(),
+                                prunePlan(shared.input(), Set.copyOf(used)),
+                                shared.columns().stream().filter(used::contains).toList()));
+    }
+
     private Plan prunePlan(Plan plan, Set<Column> required) {
+        if (plan instanceof Plan.Shared shared) {
+            return pruneShared(shared, required);
+        }
         Plan pruned = removeOutputs(plan, required);
         if (isRedundant(pruned, required)) {
             return prunePlan(pruned.getInputs().getFirst(), required);
@@ -116,7 +117,7 @@ final class ColumnPruner {
                             window.calls().stream()
                                     .filter(call -> required.contains(call.column()))
                                     .toList());
-            case Plan.Shared shared -> narrowShared.apply(shared, required);
+
             default -> plan;
         };
     }

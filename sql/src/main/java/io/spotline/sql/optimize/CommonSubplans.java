@@ -5,6 +5,7 @@ import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Expression;
 import io.spotline.sql.plan.Fold;
 import io.spotline.sql.plan.Plan;
+import io.spotline.sql.plan.Sharing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -22,6 +23,8 @@ final class CommonSubplans {
     private final Map<Integer, Integer> useCountsByShapeId = new HashMap<>();
     private final Map<Integer, Plan.Shared> sharedPlansByShapeId = new HashMap<>();
 
+    private final Map<Object, Plan> resultsBySharedId = new HashMap<>();
+
     /** Call for each plan, before {@link #shareAggregates}. */
     void countUses(Plan plan) {
         boolean isCountedOnce = plan instanceof Plan.Aggregate || plan instanceof Plan.Shared;
@@ -31,7 +34,10 @@ final class CommonSubplans {
     }
 
     Plan shareAggregates(Plan plan) {
-        if (!(plan instanceof Plan.Aggregate)
+        if (plan instanceof Plan.Shared) {
+            return Sharing.mapSharedPlans(
+                    plan, resultsBySharedId, shared -> shared.mapInputs(this::shareAggregates));
+        } else if (!(plan instanceof Plan.Aggregate)
                 || useCountsByShapeId.getOrDefault(getShapeId(plan), 1) == 1) {
             return plan.mapInputs(this::shareAggregates);
         }

@@ -58,6 +58,7 @@ final class FilterPushdown {
                                     .map(branch -> pushIntoBranch(union, branch, conditions))
                                     .toList());
             case Plan.Join join -> pushIntoJoin(join, conditions);
+            case Plan.Shared _ -> plan.addFilter(conditions);
             default -> plan.mapInputs(input -> pushFilters(input, List.of())).addFilter(conditions);
         };
     }

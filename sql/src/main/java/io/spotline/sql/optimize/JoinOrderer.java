@@ -26,6 +26,9 @@ final class JoinOrderer {
     private final Estimator estimator = new Estimator();
 
     Plan orderJoins(Plan plan, Set<Column> required) {
+        if (plan instanceof Plan.Shared) {
+            return plan;
+        }
         Plan pushed = pushIfFiltering(plan);
         if (!(pushed instanceof Plan.Join join) || join.kind() != JoinKind.INNER) {
             Set<Column> used = pushed.findInputColumns(required);

@@ -18,6 +18,9 @@ final class JoinRewriter {
     private JoinRewriter() {}
 
     static Plan rewriteJoins(Plan original) {
+        if (original instanceof Plan.Shared) {
+            return original;
+        }
         Plan plan = original.mapInputs(JoinRewriter::rewriteJoins);
         if (!(plan instanceof Plan.Join join) || join.kind() == JoinKind.INNER) {
             return plan;

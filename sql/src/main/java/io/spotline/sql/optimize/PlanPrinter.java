@@ -13,6 +13,7 @@ import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.runtime.Dates;
 import io.spotline.sql.runtime.Formats;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,19 +42,36 @@ public final class PlanPrinter {
                     ">=");
 
     private final Estimator estimator = new Estimator();
+    private final Map<Object, Integer> numbersBySharedId = new HashMap<>();
 
-    /** Returns one line per operator, with its inputs indented below it. */
+    /**
+     * Returns one line per operator, with its inputs indented below it. Only the first use of a
+     * shared plan has them.
+     */
     public String formatPlan(Plan plan) {
+        String description = describeNode(plan);
+        boolean isRepeated = false;
+        if (plan instanceof Plan.Shared shared) {
+            isRepeated =
+                    numbersBySharedId.putIfAbsent(shared.id(), numbersBySharedId.size() + 1)
+                            != null;
+            description =
+                    (isRepeated ? "reuse" : description)
+                            + " #"
+                            + numbersBySharedId.get(shared.id());
+        }
         String line =
                 String.format(
                         Locale.ROOT,
                         "%s  [rows: %,.0f]%n",
-                        describeNode(plan),
+                        description,
                         estimator.estimateRowCount(plan));
-        return line
-                + plan.getInputs().stream()
-                        .map(input -> formatPlan(input).indent(2))
-                        .collect(Collectors.joining());
+        return isRepeated
+                ? line
+                : line
+                        + plan.getInputs().stream()
+                                .map(input -> formatPlan(input).indent(2))
+                                .collect(Collectors.joining());
     }
 
     /** Returns the description of a key filter's scan, and otherwise that of the node. */

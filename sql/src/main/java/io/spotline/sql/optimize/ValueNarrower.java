@@ -61,9 +61,8 @@ final class ValueNarrower {
     }
 
     private Plan narrowPlan(Plan plan) {
-        if (plan instanceof Plan.Shared shared) {
-            return shared.mapInputs(
-                    input -> new ValueNarrower().narrowAndRestore(input, shared.columns()));
+        if (plan instanceof Plan.Shared) {
+            return plan;
         } else if (plan instanceof Plan.Union union) {
             return new Plan.Union(
                     union.columns(),

@@ -34,6 +34,9 @@ record Keywords(List<Token> tokens) {
                     """
             select distinct all where having on as and or not case when then else like ilike from join
             with for . ( [ , + - * / % & = <> != < <= > >= || ~ ~* !~ !~* =>""");
+    private static final Set<String> SET_OPERATORS = splitWords("union intersect except");
+    private static final Set<String> OPERAND_STARTS =
+            splitWords("row array case cast date timestamp");
     private static final Set<String> INTERVAL_UNITS =
             splitWords("year quarter month week day hour minute second millisecond microsecond");
 
@@ -48,6 +51,8 @@ record Keywords(List<Token> tokens) {
         String next = getWord(index + 1);
         if (RESERVED_WORDS.contains(word)) {
             return previous.equals(".") || previous.equals("as");
+        } else if (word.equals("values") && startsValueList(index)) {
+            return false;
         } else if (FUNCTION_WORDS.contains(word)) {
             return !next.equals("(") || previous.equals("with");
         }
@@ -91,6 +96,28 @@ record Keywords(List<Token> tokens) {
         };
     }
 
+    /**
+     * Returns whether the token starts a query such as {@code VALUES 1, 2}, rather than an operand.
+     */
+    private boolean startsValueList(int index) {
+        String previous = getWord(index - 1);
+        String next = getWord(index + 1);
+        String beforePrevious = getWord(index - 2);
+        boolean isNeverOperand =
+                SET_OPERATORS.contains(
+                                Set.of("all", "distinct").contains(previous)
+                                        ? beforePrevious
+                                        : previous)
+                        || (previous.equals("(")
+                                && Set.of("from", "join", "as", "copy", "exists")
+                                        .contains(beforePrevious));
+        boolean precedesOperand =
+                next.matches("(?s)(e?'|\\.?\\d|\\$).*|null|true|false")
+                        || (previous.equals("(") && OPERAND_STARTS.contains(next));
+        return precedesOperand
+                || (isNeverOperand && (next.matches("[-+]") || OPERAND_STARTS.contains(next)));
+    }
+
     private boolean startsFrame(int index) {
         boolean startsWindow =
                 getWord(index - 1).equals("(") && Set.of("over", "as").contains(getWord(index - 2));
@@ -111,6 +138,17 @@ record Keywords(List<Token> tokens) {
         return getWord(end - 1).matches("(?s)[\\p{L}\\d_'\"$].*")
                 && !expectsName(end)
                 && isIntervalUnit(end);
+    }
+
+    /** Calcite takes only a literal or a parameter there. */
+    boolean expectsRowCount(int index) {
+        return Set.of("limit", "offset").contains(getWord(index - 1))
+                || getWord(index - 2).equals("fetch");
+    }
+
+    /** Matches the second word of {@code FETCH FIRST ROW}. */
+    boolean omitsRowCount(int index) {
+        return getWord(index - 1).equals("fetch") && getWord(index + 1).matches("rows?");
     }
 
     boolean isIntervalUnit(int index) {

@@ -33,6 +33,7 @@ import org.apache.calcite.sql.validate.SqlConformanceEnum;
  *       + b::int};
  *   <li>{@code INTERVAL '1 day'}, {@code DATE $day}, {@code 100.} and {@code 1e5} as casts;
  *   <li>{@code ISNULL} and {@code NOTNULL} with {@code IS};
+ *   <li>{@code FETCH FIRST ROW} with its count;
  *   <li>{@code WHERE} without {@code FROM} with a table of one row;
  *   <li>the names that are {@link Keywords} in quotes;
  *   <li>{@code &} as {@code <<}, which has its precedence below {@code +};
@@ -267,11 +268,15 @@ public final class Script {
                     Math.max(number.precision(), number.precision() - number.scale())
                                     <= Decimal.MAX_PRECISION
                             && number.scale() <= Decimal.MAX_PRECISION;
-            return fitsDecimal ? "CAST(%s AS DECIMAL)".formatted(number.toPlainString()) : word;
+            String template =
+                    keywords.expectsRowCount(tokenIndex - 1) ? "%s" : "CAST(%s AS DECIMAL)";
+            return fitsDecimal ? template.formatted(number.toPlainString()) : word;
         }
         return switch (word) {
             case "?" -> throw createError(token.offset(), "write a parameter as $name");
             case "&" -> "<<";
+            case "first", "next" ->
+                    keywords.omitsRowCount(tokenIndex - 1) ? word + " 1" : token.text();
             case "isnull", "notnull" ->
                     keywords.expectsName(tokenIndex - 1)
                             ? token.text()

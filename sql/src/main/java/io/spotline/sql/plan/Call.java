@@ -51,6 +51,6 @@ public record Call(Method method, List<Expression> operands, SqlType type) imple
 
     /** Returns whether the call only gives an int or a long another type. */
     public boolean isIntegerWidening() {
-        return isMethodOf(Integers.class, "toLong");
+        return isMethodOf(Integers.class, "toLong") || isMethodOf(Integers.class, "widenInteger");
     }
 }

@@ -34,7 +34,10 @@ public sealed interface Plan {
         return transformNode(function, UnaryOperator.identity());
     }
 
-    /** Applies {@code function} to the expressions of this node and of all nodes below it. */
+    /**
+     * Applies {@code function} to the expressions of this node and of all nodes below it, except in
+     * shared plans that use no outer column.
+     */
     default Plan mapAllExpressions(UnaryOperator<Expression> function) {
         return transformNode(input -> input.mapAllExpressions(function), function);
     }
@@ -327,8 +330,28 @@ public sealed interface Plan {
         }
     }
 
-    /** All nodes with one {@code id} read the same rows, which are computed once. */
-    record Shared(Object id, Plan input, List<Column> columns) implements Plan {
+    /**
+     * All nodes with one {@code id} read the same rows, which are computed once. Shared plans can
+     * be nested, so a traversal that visited the input of each use would take exponential time.
+     *
+     * @param freeColumns those of {@code input}
+     */
+    record Shared(Object id, Plan input, List<Column> columns, List<Column> freeColumns)
+            implements Plan {
+        public Shared(Object id, Plan input, List<Column> columns) {
+            this(id, input, columns, List.copyOf(input.findFreeColumns()));
+        }
+
+        @Override
+        public Set<Column> findFreeColumns() {
+            return new LinkedHashSet<>(freeColumns);
+        }
+
+        @Override
+        public Plan mapAllExpressions(UnaryOperator<Expression> function) {
+            return freeColumns.isEmpty() ? this : Plan.super.mapAllExpressions(function);
+        }
+
         @Override
         public List<Column> getColumns() {
             return columns;
@@ -340,8 +363,10 @@ public sealed interface Plan {
         }
 
         @Override
+        @SuppressWarnings("ReferenceEquality") // It only avoids a traversal.
         public Plan transformNode(UnaryOperator<Plan> mapInput, UnaryOperator<Expression> map) {
-            return new Shared(id, mapInput.apply(input), columns);
+            Plan mapped = mapInput.apply(input);
+            return mapped == input ? this : new Shared(id, mapped, columns);
         }
     }
 

@@ -1,9 +1,13 @@
 package io.spotline.sql.plan;
 
 import io.spotline.sql.runtime.Aggregates;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Decides which plans that occur twice run once. Two copies of a plan are optimized separately, so
@@ -14,9 +18,50 @@ public final class Sharing {
 
     /** Returns a plan that may be used several times. */
     public static Plan shareIfOrderSensitive(Plan plan) {
-        return isOrderSensitive(plan)
-                ? new Plan.Shared(new Object(), plan, plan.getColumns())
-                : plan;
+        return isOrderSensitive(plan) ? sharePlan(plan) : plan;
+    }
+
+    public static Plan sharePlan(Plan plan) {
+        return new Plan.Shared(new Object(), plan, plan.getColumns());
+    }
+
+    /** Returns how many nodes of {@code plan}, outside shared plans, are repetitions of another. */
+    public static int countRepeatedNodes(Plan plan) {
+        return countRepeatedNodes(plan, Collections.newSetFromMap(new IdentityHashMap<>()));
+    }
+
+    private static int countRepeatedNodes(Plan plan, Set<Plan> visitedPlans) {
+        int count = visitedPlans.add(plan) ? 0 : 1;
+        return plan instanceof Plan.Shared
+                ? count
+                : count
+                        + plan.getInputs().stream()
+                                .mapToInt(input -> countRepeatedNodes(input, visitedPlans))
+                                .sum();
+    }
+
+    /** Returns whether {@code plan} has a shared plan that uses an outer column. */
+    public static boolean hasCorrelatedUse(Plan plan) {
+        return plan instanceof Plan.Shared shared
+                ? !shared.freeColumns().isEmpty()
+                : plan.getInputs().stream().anyMatch(Sharing::hasCorrelatedUse);
+    }
+
+    /**
+     * Replaces the topmost shared plans of {@code plan}. It calls {@code function} only for an id
+     * that {@code resultsById} lacks, and that may call this method again.
+     */
+    public static Plan mapSharedPlans(
+            Plan plan, Map<Object, Plan> resultsById, Function<Plan.Shared, Plan> function) {
+        if (!(plan instanceof Plan.Shared shared)) {
+            return plan.mapInputs(input -> mapSharedPlans(input, resultsById, function));
+        }
+        Plan result = resultsById.get(shared.id());
+        if (result == null) {
+            result = function.apply(shared);
+            resultsById.put(shared.id(), result);
+        }
+        return result;
     }
 
     /** Returns whether two copies of {@code plan} can have different rows. */
@@ -43,8 +88,9 @@ public final class Sharing {
     public static List<Output> inlineSingleUses(List<Output> outputs) {
         Map<Object, Integer> useCounts = new HashMap<>();
         outputs.forEach(output -> countUses(output.plan(), useCounts));
+        Map<Object, Plan> resultsById = new HashMap<>();
         return outputs.stream()
-                .map(output -> output.withPlan(inlinePlan(output.plan(), useCounts)))
+                .map(output -> output.withPlan(inlinePlan(output.plan(), useCounts, resultsById)))
                 .toList();
     }
 
@@ -55,9 +101,16 @@ public final class Sharing {
         }
     }
 
-    private static Plan inlinePlan(Plan plan, Map<Object, Integer> useCounts) {
-        return plan instanceof Plan.Shared shared && useCounts.getOrDefault(shared.id(), 1) == 1
-                ? inlinePlan(shared.input(), useCounts)
-                : plan.mapInputs(input -> inlinePlan(input, useCounts));
+    private static Plan inlinePlan(
+            Plan plan, Map<Object, Integer> useCounts, Map<Object, Plan> resultsById) {
+        return mapSharedPlans(
+                plan,
+                resultsById,
+                shared -> {
+                    Plan input = inlinePlan(shared.input(), useCounts, resultsById);
+                    return useCounts.getOrDefault(shared.id(), 1) == 1
+                            ? input
+                            : shared.mapInputs(_ -> input);
+                });
     }
 }

@@ -70,7 +70,14 @@ public final class Simplifier {
                 && isConstant(call)) {
             try {
                 Object value = evaluateConstant(call);
-                if (!(value instanceof String text && text.length() > MAX_FOLDED_TEXT_LENGTH)) {
+                // A literal has no provenance, which decides how a tie is rounded.
+                boolean isTie =
+                        value instanceof Double number
+                                && Math.abs(number % 1) == 0.5
+                                && Provenance.deriveFrom(call) instanceof Provenance.ExactQuotient;
+                if (!isTie
+                        && !(value instanceof String text
+                                && text.length() > MAX_FOLDED_TEXT_LENGTH)) {
                     return new Literal(value, call.type());
                 }
             } catch (QueryException _) {

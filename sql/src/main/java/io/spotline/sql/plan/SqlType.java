@@ -21,6 +21,21 @@ public sealed interface SqlType {
                 : this;
     }
 
+    /**
+     * Returns the external type of a column of Parquet or Arrow, whose decimals have 38 digits. A
+     * value that needs more fails the job.
+     */
+    default SqlType toStored() {
+        return switch (this) {
+            case ListType(SqlType elementType) -> new ListType(elementType.toStored());
+            case Decimal decimal when decimal.precision() > Decimal.MAX_PRECISION ->
+                    new Decimal(
+                            Decimal.MAX_PRECISION,
+                            Decimal.MAX_PRECISION - decimal.getIntegerDigitCount());
+            default -> toExternal();
+        };
+    }
+
     default boolean isInteger() {
         return this == Scalar.INTEGER || this == Scalar.BIGINT;
     }
@@ -79,7 +94,15 @@ public sealed interface SqlType {
         public static final int MAX_SHORT_PRECISION = 18;
         public static final int MAX_PRECISION = 38;
 
+        // The product of two DECIMAL(38, 18) has a scale that leaves no room for its integer
+        // digits.
+        private static final int MAX_CAPPED_SCALE = 32;
+        private static final int STORED_INTEGER_DIGIT_COUNT = 14;
+
         public static Decimal createCapped(int precision, int scale) {
+            if (scale > MAX_CAPPED_SCALE && precision - scale >= STORED_INTEGER_DIGIT_COUNT) {
+                return new Decimal(scale + STORED_INTEGER_DIGIT_COUNT, scale);
+            }
             return new Decimal(Math.max(Math.clamp(precision, 1, MAX_PRECISION), scale), scale);
         }
 

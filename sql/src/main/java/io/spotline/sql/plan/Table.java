@@ -10,7 +10,12 @@ public record Table(String glob, Format format, List<StoredColumn> columns, doub
         record Parquet() implements Format {}
 
         /** Without a header, every column must be read. */
-        record Csv(String separator, boolean hasHeader, String nullMarker, boolean skipsEmptyRows)
+        record Csv(
+                String separator,
+                boolean hasHeader,
+                String nullMarker,
+                boolean skipsEmptyRows,
+                boolean mayLackQuoting)
                 implements Format {}
 
         /**

@@ -76,6 +76,13 @@ public final class Doubles {
         return (long) Math.rint(value);
     }
 
+    /** Rounds to the nearest integer, and a tie away from zero. */
+    public static double roundAwayFromZero(double value) {
+        double nearest = Math.rint(value);
+        return (Math.abs(value - nearest) == 0.5 ? value + Math.copySign(0.5, value) : nearest)
+                + 0.0;
+    }
+
     /** Throws if {@code value} has a fraction. */
     public static long toExactLong(double value) {
         if (value != Math.rint(value)) {

@@ -1,7 +1,6 @@
 package io.spotline.sql.runtime;
 
 import io.spotline.api.ColumnName;
-import io.spotline.api.MalformedRecordException;
 import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -79,7 +78,7 @@ public final class Formats {
 
     /**
      * Null is an empty field, and the empty string is quoted. So is a lone null, since readers skip
-     * blank lines, and a lone empty string is therefore an error.
+     * blank lines. A lone empty string differs from it by a CR, which makes its line end with CRLF.
      */
     public static String formatCsvRow(List<?> values, String separator) {
         StringBuilder row = new StringBuilder();
@@ -87,8 +86,7 @@ public final class Formats {
             Object value = values.get(index);
             String text = value == null ? "" : formatValue(value);
             if (value != null && text.isEmpty() && values.size() == 1) {
-                throw new MalformedRecordException(
-                        "a CSV file of one column cannot distinguish an empty text from null; add a column, write nullif(value, ''), or use another FORMAT");
+                return "\"\"\r";
             }
             row.append(index == 0 ? "" : separator);
             if (text.isEmpty()

@@ -76,6 +76,11 @@ public final class Integers {
         return value;
     }
 
+    /** Widens an operand that stays an INTEGER in PostgreSQL, unlike one of {@link #toLong}. */
+    public static long widenInteger(int value) {
+        return value;
+    }
+
     /** Gives the same value another SQL type. */
     public static long toLong(long value) {
         return value;

@@ -47,9 +47,13 @@ public final class Steps {
 
     /** Without a {@code nullMarker}, a row of only separators is skipped. */
     public static CsvOptions createCsvOptions(
-            String separator, boolean hasHeader, @Nullable String nullMarker) {
+            String separator,
+            boolean hasHeader,
+            @Nullable String nullMarker,
+            boolean mayLackQuoting) {
         CsvOptions options = CsvOptions.DEFAULT.withSeparator(separator);
         options = hasHeader ? options : options.withoutHeader();
+        options = mayLackQuoting ? options.withoutStrayQuotes() : options;
         return nullMarker == null ? options : options.withNullMarker(nullMarker);
     }
 

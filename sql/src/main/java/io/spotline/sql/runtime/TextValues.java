@@ -21,7 +21,23 @@ public final class TextValues {
                     "[-+]?(?:(?:(?:0|[1-9]\\d*+)(?:\\.\\d*+)?|\\.\\d++)(?:[eE][-+]?\\d{1,3})?|nan|NaN|NAN|(?i:inf|infinity))");
     private static final Pattern TIMESTAMP = Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T].+)?");
 
+    private static final Pattern NULL_MARKER = Pattern.compile("(?i)NA|#?N/A|NULL|\\\\N|\\.");
+
     private TextValues() {}
+
+    /** Returns whether programs commonly write {@code text} for null. */
+    public static boolean isNullMarker(String text) {
+        return NULL_MARKER.matcher(text).matches();
+    }
+
+    /** Like {@link #stripText}, and returns null for a {@linkplain #isNullMarker null marker}. */
+    public static @Nullable String removeNullMarker(String text) {
+        String stripped = stripText(text);
+        return stripped == null
+                        || (!Character.isDigit(stripped.charAt(0)) && isNullMarker(stripped))
+                ? null
+                : stripped;
+    }
 
     /** Returns {@code text} without surrounding white space, or null if nothing remains. */
     public static @Nullable String stripText(String text) {

@@ -22,6 +22,7 @@ import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.SqlType.Scalar;
 import io.spotline.sql.plan.Table;
+import io.spotline.sql.runtime.TextValues;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -48,11 +49,9 @@ final class CsvTables {
     private static final Pattern GROUPED_DIGITS = Pattern.compile("-?[1-9]\\d{0,2}\\.\\d{3}");
     private static final Pattern DECIMAL_COMMA =
             Pattern.compile("[-+]?(0|[1-9]\\d*+(\\.\\d{3})*+),\\d++([eE][-+]?\\d++)?");
-    // 2310009E13 is the name of a gene, and +15555550100 a telephone number.
+    // 2310009E13 is the name of a gene, 1E2 that of a well, and +15555550100 a telephone number.
     private static final Pattern NUMERIC_IDENTIFIER =
-            Pattern.compile("[1-9]\\d+[eE]\\d+|\\+[1-9]\\d{7,14}");
-
-    private static final Pattern USUAL_NULL_MARKER = Pattern.compile("(?i)NA|#?N/A|NULL|\\\\N|\\.");
+            Pattern.compile("[1-9](\\d+[eE]|E)\\d+|\\+[1-9]\\d{7,14}");
 
     record Sample(String text, boolean isComplete) {
         boolean hasRows() {
@@ -66,6 +65,7 @@ final class CsvTables {
     private final Map<String, List<String>> ambiguousValuesByName = new HashMap<>();
     // Why a column is unreadable if it is numeric: it has a null marker or a decimal comma.
     private final Map<String, String> refusalsByName = new HashMap<>();
+    private final Map<String, TextSample> textSamplesByName = new HashMap<>();
     private long sampledRowCount;
     private List<String> firstRow = List.of();
     private boolean hasEmptyRow;
@@ -99,7 +99,11 @@ final class CsvTables {
         CsvTables tables =
                 new CsvTables(
                         new Table.Format.Csv(
-                                separator, hasHeader, nullMarker.orElse(""), skipsEmptyRows));
+                                separator,
+                                hasHeader,
+                                nullMarker.orElse(""),
+                                skipsEmptyRows,
+                                separator.equals("\t") && !firstLine.startsWith("\"")));
         samples.forEach(tables::addSample);
         tables.addAmbiguousValues();
         tables.applyRefusals();
@@ -118,8 +122,10 @@ final class CsvTables {
             tables.compareHeaders(
                     files.selectNonEmpty(Integer.MAX_VALUE).skipFiles(samples.size()));
         }
-        boolean isAllText = arguments.getFlag("all_varchar", false);
-        tables.typesByName.replaceAll((_, type) -> isAllText ? Scalar.VARCHAR : type);
+        if (arguments.getFlag("all_varchar", false)) {
+            tables.typesByName.replaceAll((_, _) -> Scalar.VARCHAR);
+            tables.textSamplesByName.clear();
+        }
         double rowCount =
                 files.estimateRowCount(
                         samples.stream().mapToDouble(sample -> sample.text.length()).sum()
@@ -149,11 +155,12 @@ final class CsvTables {
     }
 
     /**
-     * Writers that quote everything write null as {@code ""}, as all do in a file of one column.
+     * Writers that quote everything write null as {@code ""}. The reader decides for one column.
      */
     private boolean hasQuotedNulls() {
         return format.nullMarker().isEmpty()
-                && (firstRow.size() == 1 || firstRow.stream().allMatch(CsvTables::isQuoted));
+                && firstRow.size() > 1
+                && firstRow.stream().allMatch(CsvTables::isQuoted);
     }
 
     private static boolean isQuoted(String markedField) {
@@ -298,7 +305,9 @@ final class CsvTables {
         String text = markedField.substring(1).strip();
         if (text.isEmpty() || markedField.equals(" " + format.nullMarker())) {
             return;
-        } else if (USUAL_NULL_MARKER.matcher(text).matches()) {
+        }
+        textSamplesByName.computeIfAbsent(name, _ -> new TextSample()).addValue(text);
+        if (TextValues.isNullMarker(text)) {
             refusalsByName.computeIfAbsent(name, _ -> describeNullMarker(markedField));
         } else if (format.separator().equals(";") && DECIMAL_COMMA.matcher(text).matches()) {
             refusalsByName.computeIfAbsent(
@@ -382,14 +391,9 @@ final class CsvTables {
                     if (type == Scalar.VARCHAR && hasQuotedNulls()) {
                         value = replaceEmptyText(column);
                     }
-                    outputs.add(
-                            new Assignment(
-                                    new Column(
-                                            name.isBlank()
-                                                    ? "column" + columns.size()
-                                                    : name.strip(),
-                                            type),
-                                    value));
+                    String outputName = name.isBlank() ? "column" + columns.size() : name.strip();
+                    TextSample sample = textSamplesByName.getOrDefault(name, new TextSample());
+                    outputs.add(new Assignment(sample.createColumn(outputName, type), value));
                 });
         return new Plan.Project(
                 new Plan.Scan(new Table(glob, format, stored, rowCount), columns, List.of()),

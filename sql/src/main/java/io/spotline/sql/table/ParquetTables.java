@@ -1,5 +1,6 @@
 package io.spotline.sql.table;
 
+import io.spotline.format.parquet.read.DurationUnits;
 import io.spotline.format.parquet.read.ParquetColumn;
 import io.spotline.format.parquet.read.ParquetFile;
 import io.spotline.format.parquet.read.PartitionValues;
@@ -59,13 +60,18 @@ final class ParquetTables {
     private record Footer(
             long rowCount,
             List<Struct.Field> fields,
+            DurationUnits durationUnits,
             Map<String, ParquetFile.ColumnSummary> summariesByName) {}
 
     private static Footer summarizeFile(ParquetFile file) {
         Map<String, ParquetFile.ColumnSummary> summaries = new LinkedHashMap<>();
         file.getColumns()
                 .forEach(column -> summaries.put(column.name(), file.summarizeColumn(column)));
-        return new Footer(file.getRowCount(), convertFields(file.getColumns()), summaries);
+        return new Footer(
+                file.getRowCount(),
+                convertFields(file.getColumns()),
+                file.parseDurationUnits(),
+                summaries);
     }
 
     private static List<Struct.Field> convertFields(List<ParquetColumn> columns) {
@@ -206,7 +212,9 @@ final class ParquetTables {
                         && summaries.stream().allMatch(ParquetFile.ColumnSummary::hasAllBounds);
         return new Table.StoredColumn(
                 field.name(),
-                finishType(field.type()),
+                findUnitConflict(field.name(), footers)
+                        .<SqlType>map(Unreadable::new)
+                        .orElseGet(() -> finishType(field.type())),
                 isNullable,
                 distinctCount,
                 min,
@@ -214,6 +222,18 @@ final class ParquetTables {
                 hasMagnitude
                         ? OptionalDouble.of(Math.max(-min.getAsDouble(), max.getAsDouble()))
                         : OptionalDouble.empty());
+    }
+
+    private static Optional<String> findUnitConflict(String name, List<Footer> footers) {
+        List<DurationUnits> units =
+                footers.stream()
+                        .map(Footer::durationUnits)
+                        .filter(other -> other.hasDuration(name))
+                        .distinct()
+                        .toList();
+        return units.stream()
+                .flatMap(other -> units.getFirst().findConflict(name, other).stream())
+                .findFirst();
     }
 
     /** A file's column takes precedence over its directory of the same name. */
@@ -246,6 +266,7 @@ final class ParquetTables {
                         boolean isTyped =
                                 type == Scalar.BIGINT
                                         || type == Scalar.DATE
+                                        || type == Scalar.TIMESTAMP
                                         || type == Scalar.BOOLEAN;
                         stored.add(
                                 new Table.StoredColumn(

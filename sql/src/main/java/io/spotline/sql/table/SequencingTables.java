@@ -135,7 +135,7 @@ final class SequencingTables {
 
     /** Some tools write text in the column of the score. */
     static Supplier<Plan.Project> inspectRegions(InputFiles files) {
-        boolean hasNumericScores =
+        List<String> scores =
                 CsvTables.readSamples(files).stream()
                         .flatMap(
                                 sample ->
@@ -149,7 +149,14 @@ final class SequencingTables {
                                                                                 < sample.text()
                                                                                         .length()))
                         .map(match -> match.group(1))
-                        .allMatch(text -> text.equals(".") || TextValues.parseDouble(text) != null);
+                        .filter(text -> !TextValues.isNullMarker(text))
+                        .toList();
+        boolean hasNumericScores =
+                scores.stream().allMatch(text -> TextValues.parseDouble(text) != null);
+        TextSample textSample = new TextSample();
+        if (!hasNumericScores) {
+            scores.forEach(textSample::addValue);
+        }
         return () -> {
             SequencingTables table =
                     new SequencingTables(
@@ -158,16 +165,18 @@ final class SequencingTables {
                             createUnindexed("readBed"),
                             REGION_BYTES);
             Expression score = table.getField(VARCHAR, "getScore");
-            return table.addInterval()
-                    .addField("name", VARCHAR, "getName")
-                    .addColumn(
-                            "score",
-                            TextTypes.convertText(
-                                    score,
-                                    hasNumericScores ? DOUBLE : VARCHAR,
-                                    "score",
-                                    "read the file with read_csv"))
-                    .addField("strand", VARCHAR, "getStrand")
+            if (hasNumericScores) {
+                score =
+                        TextTypes.convertText(
+                                Call.create(TextValues.class, "removeNullMarker", VARCHAR, score),
+                                DOUBLE,
+                                "score",
+                                "read the file with read_csv");
+            }
+            table.addInterval().addField("name", VARCHAR, "getName");
+            table.columns.add(
+                    new Assignment(textSample.createColumn("score", score.type()), score));
+            return table.addField("strand", VARCHAR, "getStrand")
                     .addField("other_columns", VARCHAR, "getOtherColumns")
                     .finishTable();
         };

@@ -8,6 +8,7 @@ import io.spotline.sql.plan.Assignment;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Literal;
 import io.spotline.sql.plan.Plan;
+import io.spotline.sql.plan.Provenance;
 import io.spotline.sql.plan.QueryException;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.SqlType.Scalar;
@@ -126,7 +127,13 @@ public final class TableFunctions {
                 range,
                 List.of(
                         new Assignment(
-                                new Column("generate_series", type),
+                                new Column(
+                                        "generate_series",
+                                        type,
+                                        type == Scalar.INTEGER
+                                                ? new Provenance.SeriesTerm(
+                                                        Math.max(Math.abs(first), Math.abs(last)))
+                                                : Provenance.NONE),
                                 Casts.castValue(
                                         Arithmetic.ADD.createCall(
                                                 range.column(), Literal.createLong(first)),

@@ -119,6 +119,12 @@ public final class ParquetFile {
         return root.children();
     }
 
+    /** Throws {@link MalformedRecordException} if the footer has a damaged schema of Arrow. */
+    public DurationUnits parseDurationUnits() {
+        return DurationUnits.parseMetadata(
+                Objects.requireNonNullElse(footer.getKey_value_metadata(), List.of()));
+    }
+
     /** Returns the name and version of the program that wrote the file, or an empty text. */
     String getWriter() {
         return Objects.requireNonNullElse(footer.getCreated_by(), "");

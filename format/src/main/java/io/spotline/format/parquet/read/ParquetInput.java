@@ -5,6 +5,7 @@ import static java.lang.invoke.MethodType.methodType;
 import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
 import io.spotline.api.InputFormat;
+import io.spotline.api.MalformedRecordException;
 import io.spotline.api.ParquetOptions;
 import io.spotline.api.PinnedObject;
 import io.spotline.format.codec.DataType;
@@ -15,9 +16,11 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.ref.SoftReference;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.RecordComponent;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Parquet files as records. A row group belongs to the split that has its middle byte. */
@@ -115,13 +118,40 @@ public final class ParquetInput<T> implements InputFormat<T> {
     @Override
     @SuppressWarnings("unchecked") // The factory constructs T.
     public void readRecords(FileSplit split, Emitter<T> output) throws IOException {
-        new SplitReader(split, loadFooter(split), type, options.allowsMissingColumns(), filters)
+        ParquetFile file = loadFooter(split);
+        if (split.isFirst()) {
+            compareDurationUnits(split, file);
+        }
+        new SplitReader(split, file, type, options.allowsMissingColumns(), filters)
                 .readBatches(
                         (vectors, rows, count) -> {
                             for (int index = 0; index < count; index++) {
                                 output.emit((T) factory.createRecord(vectors, rows[index]));
                             }
                         });
+    }
+
+    /** A component receives a duration as the stored integer. */
+    private void compareDurationUnits(FileSplit split, ParquetFile file) throws IOException {
+        DurationUnits units = file.parseDurationUnits();
+        for (RecordComponent component : type.getRecordComponents()) {
+            Optional<String> name =
+                    units.unitsByPath().isEmpty()
+                            ? Optional.empty()
+                            : ColumnBinder.findColumn(component, file.getColumns())
+                                    .map(ParquetColumn::name)
+                                    .filter(units::hasDuration);
+            if (name.isPresent() && split.findFirstFile().isPresent()) {
+                FileSplit firstFile = split.findFirstFile().orElseThrow();
+                Optional<String> conflict =
+                        units.findConflict(name.get(), loadFooter(firstFile).parseDurationUnits());
+                if (conflict.isPresent()) {
+                    throw new MalformedRecordException(
+                            "%s, %s; read them separately"
+                                    .formatted(conflict.get(), firstFile.describeFile()));
+                }
+            }
+        }
     }
 
     private ParquetFile loadFooter(FileSplit split) throws IOException {

@@ -110,7 +110,8 @@ public final class PartitionValues {
                     ? value
                     : FieldParsers.parseText(value.unscaledValue().toString(), type);
         } else if (type == Instant.class || (type == long.class && hasDate)) {
-            Instant time = TIME_FORMAT.parse(text.replace(' ', 'T'), Instant::from);
+            Instant time =
+                    TIME_FORMAT.parse(text.replaceFirst(" ", "T").replace(" ", ""), Instant::from);
             return type == Instant.class ? time : ValueConverter.convertToMicros(time);
         } else if (type == int.class && hasDate) {
             return Math.toIntExact(LocalDate.parse(text).toEpochDay());
