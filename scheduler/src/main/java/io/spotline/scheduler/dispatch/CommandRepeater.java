@@ -127,7 +127,7 @@ public final class CommandRepeater implements JobListener {
             if (worker.heavyLoad.hasRoom(task.stage.demand, true)
                     && leases.tryLease(task, worker)) {
                 Attempt attempt = task.attempts.getLast();
-                attempt.isRepetition = true;
+                attempts.markRepetition(attempt);
                 repetitions.add(attempt);
                 repeatedCommands.add(createKey(task.stage));
                 return;

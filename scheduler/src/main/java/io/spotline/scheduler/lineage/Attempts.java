@@ -196,6 +196,10 @@ public final class Attempts {
         return attempt;
     }
 
+    public void markRepetition(Attempt attempt) {
+        attempt.isRepetition = true;
+    }
+
     public void markFetched(Attempt attempt) {
         if (!attempt.hasFetchedInputs) {
             attempt.hasFetchedInputs = true;
