@@ -559,8 +559,10 @@ CLIENT_DEPENDENT_MODULES = {
         class Model(Base):
             def __init__(self, *, genes=open("panel.txt").read()): super().__init__(genes)
         MODEL = Model()
+        class Limits: depth = 3
+        Model.limits = Limits
         def evaluate(factor=os.environ["FACTOR"]):
-            return factor, get_factor(), INITIAL_FACTOR, Model().genes, isinstance(MODEL, Model)
+            return factor, get_factor(), INITIAL_FACTOR, Model().genes, isinstance(MODEL, Model), MODEL.limits.depth
         """,
     "decorators": """
         RULES = []
@@ -795,6 +797,26 @@ def test_worker_imports_the_sent_files_despite_a_shared_volume(
             for path in {list(files)}:
                 pathlib.Path(path).write_text("NAME = 'edited'\\nget_name = lambda: NAME")
             assert frame.to_arrow()["value"].to_pylist() == ["abc"]
+        """)
+
+
+def test_module_does_not_hide_side_files_on_a_shared_volume(program: Program) -> None:
+    program.write_file(
+        "pipeline.py",
+        """
+        import os, sys
+        os.chdir(os.path.dirname(__file__))
+        sys.path.insert(0, os.path.dirname(__file__))
+        def evaluate(): return open("panel.txt").read(), __import__("PLUGIN".lower()).NAME
+        """,
+    )
+    for directory in (".", "side"):
+        program.write_file(f"{directory}/panel.txt", directory)
+        program.write_file(f"{directory}/plugin.py", f"NAME = {directory!r}")
+    program.run_script("""
+        import pipeline
+        values = run_remotely(pipeline.evaluate, side_files=os.path.abspath("side/*"))
+        assert values == ["('side', 'side')"], values
         """)
 
 

@@ -69,6 +69,26 @@ def test_signal_leaves_no_process_or_file(
     wait_until(lambda: not list_process_ids(tmp_path) and not list(tmp_path.iterdir()))
 
 
+def test_forked_child_does_not_keep_the_cluster_of_a_killed_parent(
+    tmp_path: Path,
+) -> None:
+    text = HOLDING_PROGRAM.replace("print(", "os.fork() or print(")
+    with subprocess.Popen(
+        [sys.executable, "-c", text, LAUNCHER, *WORKER_OPTIONS],
+        cwd=tmp_path,
+        env={**os.environ, "PYTHONPATH": str(REPOSITORY / "python/src")},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    ) as program:
+        assert program.stdout is not None
+        assert program.stdout.readline() == b"started\n"
+        program.kill()
+
+        wait_until(
+            lambda: not list_process_ids(tmp_path) and not list(tmp_path.iterdir())
+        )
+
+
 def test_reports_error_of_launcher() -> None:
     with pytest.raises(ClusterUnavailableError, match="(?s)code 2:.*--cores"):
         TemporaryCluster(LAUNCHER, ["--cores=many"])

@@ -7,7 +7,7 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from spotline._library_changes import get_library_name, get_module_name
+from spotline._own_modules import get_library_name, get_module_name
 from spotline._program.loading import list_bound_names
 from spotline._program.variables import Variable, find_definition
 from spotline._source_writes import convert_path

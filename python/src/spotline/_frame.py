@@ -61,10 +61,12 @@ class Frame:
         try:
             job.wait()
         except BaseException:
-            client.release_job(job.job_id)
+            client.tracker.release_job(job.job_id)
             raise
         return open_result(
-            client.connection, job.job_id, lambda: client.release_job(job.job_id)
+            client.connection,
+            job.job_id,
+            lambda: client.tracker.release_job(job.job_id),
         )
 
     def to_arrow(self) -> pyarrow.Table:

@@ -8,15 +8,14 @@ import contextlib
 import functools
 import inspect
 import os
-import pathlib
 import re
 import sys
 import textwrap
 import types
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
-from spotline._own_modules import OwnModules, get_namespace
+from spotline._own_modules import OwnModules, get_library_name, get_namespace
 from spotline._program.settings import SETTINGS
 from spotline._program.structure import CONTAINER_TYPES, CONTENT_STEP
 from spotline._program.variables import Variable, apply_step, find_definition
@@ -51,10 +50,6 @@ _SETTER_NAME = re.compile(
 )
 _MAX_CALL_DEPTH = 3
 _ABSENT = object()
-
-
-def get_library_name(module_name: str) -> str:
-    return module_name.partition(".")[0]
 
 
 class LibraryChanges:
@@ -230,44 +225,3 @@ def _is_mutable(value: object) -> bool:
     return value_type.__hash__ in (None, object.__hash__) and not issubclass(
         value_type, types.NoneType | types.ModuleType | types.FunctionType | type
     )
-
-
-def list_dependencies(library_names: Iterable[str]) -> set[str]:
-    """Adds the libraries that these have imported, except those of the standard library."""
-    modules_by_library: dict[str, list[Any]] = {}
-    for module_name, module in sys.modules.copy().items():
-        modules_by_library.setdefault(get_library_name(module_name), []).append(module)
-    found_names = set(library_names)
-    pending_names = list(found_names - sys.stdlib_module_names)
-    while pending_names:
-        for module in modules_by_library.get(pending_names.pop(), ()):
-            for value in list(get_namespace(module).values()):
-                name = get_library_name(get_module_name(value))
-                if name not in found_names and name not in sys.stdlib_module_names:
-                    found_names.add(name)
-                    pending_names.append(name)
-    return found_names
-
-
-def get_module_name(value: Any) -> str:
-    if issubclass(type(value), types.ModuleType):
-        return str(get_namespace(value).get("__name__"))
-    has_name = issubclass(
-        type(value), type | types.FunctionType | types.BuiltinFunctionType
-    )
-    return str(getattr(value if has_name else type(value), "__module__", ""))
-
-
-def get_changed_environment(names: Iterable[str]) -> dict[str, str]:
-    """Omits search paths and inherited values, which describe the client's machine."""
-    initial_entries = []
-    # Only Linux has this file.
-    with contextlib.suppress(OSError):
-        initial_entries = pathlib.Path("/proc/self/environ").read_bytes().split(b"\0")
-    return {
-        name: os.environ[name]
-        for name in sorted(names)
-        if name in os.environ
-        and not name.endswith("PATH")
-        and os.fsencode(f"{name}={os.environ[name]}") not in initial_entries
-    }

@@ -46,6 +46,19 @@ def get_namespace(module: object) -> dict[str, Any]:
     return object.__getattribute__(module, "__dict__") if is_module else {}
 
 
+def get_library_name(module_name: str) -> str:
+    return module_name.partition(".")[0]
+
+
+def get_module_name(value: Any) -> str:
+    if issubclass(type(value), types.ModuleType):
+        return str(get_namespace(value).get("__name__"))
+    has_name = issubclass(
+        type(value), type | types.FunctionType | types.BuiltinFunctionType
+    )
+    return str(getattr(value if has_name else type(value), "__module__", ""))
+
+
 def _get_spec(name: str, namespace: dict[str, Any]) -> Any:
     """Returns None for an alias, and for a module without a file or directory."""
     if namespace.get("__name__") != name:

@@ -5,7 +5,6 @@ import contextlib
 import decimal
 import hashlib
 import importlib.resources
-import inspect
 import io
 import sys
 import threading
@@ -23,17 +22,10 @@ from spotline._code_references import (
     list_texts,
 )
 from spotline._definitions import ModuleDefinitions
-from spotline._library_changes import (
-    LibraryChanges,
-    get_changed_environment,
-    get_library_name,
-    get_module_name,
-    list_dependencies,
-)
+from spotline._library_usage import LibraryUsage
 from spotline._own_modules import OwnModules, SourceModule
 from spotline._program.loading import MANIFEST_NAME, Manifest, VariableGroup
 from spotline._program.pickling import ValuePickler
-from spotline._program.settings import SETTINGS
 from spotline._program.structure import CLASS_STEPS, NAMES_STEP
 from spotline._program.variables import Variable, list_variables
 
@@ -54,17 +46,6 @@ _MODULE_LOOKUP_NAMES = {
     "iter_modules",
     "walk_packages",
     "modules",
-}
-# A worker can lack the client's locale, so it is sent only for code with one of these names.
-_LOCALE_NAMES = {
-    "locale",
-    "atof",
-    "atoi",
-    "strcoll",
-    "strxfrm",
-    "strftime",
-    "strptime",
-    "calendar",
 }
 
 
@@ -96,11 +77,7 @@ class _ProgramCollector:
         self._copied_objects: dict[Variable | None, dict[int, object]] = {}
         self._subclasses: list[type] = []
         self._dependent_definitions: list[Variable] = []
-        self._changes = LibraryChanges(modules)
-        self._library_names = {"builtins"}
-        self._settings: dict[tuple[str, str], object] = {}
-        # The names that a function reads, as opposed to a module's or a class's statements.
-        self._function_names: set[str] = set()
+        self._libraries = LibraryUsage(modules)
         self._add_value(None, function, accepts_locks=False)
         while self._add_reachable_items():
             pass
@@ -120,7 +97,7 @@ class _ProgramCollector:
         if isinstance(value, types.CodeType):
             self._add_read_names(value)
         for item in pickler.references + pickler.copied_definitions:
-            self._library_names.add(get_library_name(get_module_name(item)))
+            self._libraries.add_reference(item)
             if isinstance(item, types.ModuleType):
                 self._add_module(item.__name__)
                 if self._modules.is_script(item.__name__):
@@ -155,8 +132,7 @@ class _ProgramCollector:
         for nested_code in list_nested_code(code):
             for name in list_imported_names(nested_code, package):
                 self._add_module(name)
-                if nested_code.co_flags & inspect.CO_OPTIMIZED:
-                    self._library_names.add(get_library_name(name))
+                self._libraries.add_import(nested_code, name)
                 if self._modules.is_script(name):
                     self._whole_script_names.add(name)
 
@@ -209,8 +185,7 @@ class _ProgramCollector:
         for nested_code in list_nested_code(code):
             names = set(list_read_names(nested_code))
             self._read_names |= names
-            if nested_code.co_flags & inspect.CO_OPTIMIZED:
-                self._function_names |= names
+            self._libraries.add_names(nested_code, names)
             self._texts.update(list_texts(nested_code))
 
     def _can_read(self, name: str) -> bool:
@@ -244,8 +219,7 @@ class _ProgramCollector:
             | (self._sources.keys() & self._modules.imported_sources)
         ):
             self._add_variables(module_name)
-        self._add_library_variables()
-        self._add_settings()
+        self._add_library_state()
         if "__subclasses__" in self._read_names:
             for base in list(self._classes.values()):
                 subclasses: list[type] = type.__subclasses__(base)
@@ -255,25 +229,15 @@ class _ProgramCollector:
                         self._add_value(None, subclass)
         return sum(map(len, collections)) > initial_count
 
-    def _add_library_variables(self) -> None:
-        variables = self._changes.variables.keys() - self._examined_variables
-        if not variables:
-            return
-        library_names = list_dependencies(
-            name for name in self._library_names if not self._modules.is_own(name)
-        )
-        for variable in sorted(variables, key=str):
-            if get_library_name(variable.module_name) in library_names:
-                self._examined_variables.add(variable)
-                self._add_variable(variable)
-                if not self._changes.variables[variable]:
-                    self._errors.pop(variable, None)
-
-    def _add_settings(self) -> None:
-        for key in sorted(self._changes.setting_keys - self._settings.keys()):
-            if key[0] != "locale" or self._function_names & _LOCALE_NAMES:
-                self._settings[key] = SETTINGS[key].get_value(sys.modules[key[0]])
-                self._add_value(None, self._settings[key])
+    def _add_library_state(self) -> None:
+        variables = self._libraries.select_variables(self._examined_variables)
+        self._examined_variables.update(variables)
+        for variable, is_required in variables.items():
+            self._add_variable(variable)
+            if not is_required:
+                self._errors.pop(variable, None)
+        for value in self._libraries.get_settings().values():
+            self._add_value(None, value)
 
     def _add_variables(self, module_name: str) -> None:
         is_script = self._modules.is_script(module_name)
@@ -375,17 +339,6 @@ class _ProgramCollector:
                     max_bytes -= len(content)
         return contents
 
-    def _list_required_lines(self) -> dict[str, list[int]]:
-        return {
-            module_name: [
-                call.line_number
-                for call in calls
-                if call.path[0] in self._function_names
-            ]
-            for module_name, calls in sorted(self._changes.opaque_calls.items())
-            if module_name in self._sources
-        }
-
     def create_files(self) -> dict[str, bytes]:
         groups: list[VariableGroup] = [
             {
@@ -419,7 +372,11 @@ class _ProgramCollector:
                 self._modules.imported_sources.keys() - self._sources.keys()
             ),
             "file_names": dict(sorted(self._file_names.items())),
-            "required_line_numbers": self._list_required_lines(),
+            "required_line_numbers": {
+                name: line_numbers
+                for name in sorted(self._sources)
+                if (line_numbers := self._libraries.list_required_lines(name))
+            },
             "definitions": self._copy_definitions(
                 (
                     MAX_ARCHIVE_BYTES
@@ -428,14 +385,10 @@ class _ProgramCollector:
                 )
                 // 2
             ),
-            "environment": get_changed_environment(
-                self._changes.environment_names & self._function_names
-                if self._function_names & {"environ", "getenv"}
-                else ()
-            ),
+            "environment": self._libraries.get_environment(),
             "settings": {
                 key: self._create_pickler().dump_value(value)
-                for key, value in sorted(self._settings.items())
+                for key, value in self._libraries.get_settings().items()
             },
             "decimal_context": decimal_context,
             "groups": groups,

@@ -42,7 +42,7 @@ class Session:
             self._resources.close()
         else:
             # A forked child ends its own jobs, and leaves the cluster to its parent.
-            self._client.release_jobs()
+            self._client.tracker.release_jobs()
 
     def sql(self, text: str, /, **values: Frame | Parameter) -> Frame:
         """Returns the SELECT in `text`, which any CREATE VIEW statements may precede.
@@ -161,5 +161,5 @@ def connect(
         resources.callback(connection.close)
         connection.discover_coordinators()
         client = JobClient(connection, progress, is_cluster_temporary=url is None)
-        resources.callback(client.close)
+        resources.callback(client.tracker.close)
         return Session(client, resources.pop_all())

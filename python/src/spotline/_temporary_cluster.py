@@ -7,10 +7,24 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import weakref
 from collections.abc import Sequence
 from pathlib import Path
+from typing import IO
 
 from spotline._errors import ClusterUnavailableError
+
+_input_pipes: weakref.WeakSet[IO[bytes]] = weakref.WeakSet()
+
+
+def _close_input_pipes() -> None:
+    """A forked child would keep the cluster running after its parent's end."""
+    for pipe in _input_pipes:
+        pipe.close()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_close_input_pipes)
 
 
 class TemporaryCluster:
@@ -38,7 +52,8 @@ class TemporaryCluster:
                 start_new_session=True,
             )
             try:
-                assert self._process.stdout is not None
+                assert self._process.stdin and self._process.stdout
+                _input_pipes.add(self._process.stdin)
                 line = self._process.stdout.readline()
                 if not line:
                     exit_code = self._process.wait()
@@ -56,7 +71,7 @@ class TemporaryCluster:
 
     def close(self) -> None:
         """Returns once the cluster's processes and files are gone."""
-        # A forked child can hold the pipe open, and a starting launcher does not read it yet.
+        # A starting launcher does not read the pipe yet.
         with self._process, contextlib.suppress(ProcessLookupError):
             if self._process.poll() is None:
                 os.killpg(self._process.pid, signal.SIGTERM)

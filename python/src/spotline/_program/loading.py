@@ -234,9 +234,7 @@ class _Program:
             sys.modules[name] = types.ModuleType(name)
             sys.modules[name].__package__ = package
         sys.meta_path.insert(0, self)
-        os.environ.update(self.manifest["environment"])
-        for name in self.manifest["imported_names"]:
-            importlib.import_module(name)
+        self._import_modules()
         decimal.setcontext(self.manifest["decimal_context"])
         os.environ.update(self.manifest["environment"])
         for key, content in self.manifest["settings"].items():
@@ -263,6 +261,29 @@ class _Program:
         if has_changes:
             self._clear_caches()
         return function
+
+    def _import_modules(self) -> None:
+        os.environ.update(self.manifest["environment"])
+        for name in self.manifest["imported_names"]:
+            importlib.import_module(name)
+        # On a shared volume, a module can have put the client's files before the side files.
+        os.chdir(self._directory.parent)
+        sys.path.insert(0, str(self._directory.parent))
+        sys.path.insert(0, str(self._directory))
+        # A definition's copy can refer to what only a later statement has defined.
+        while any(
+            map(self._restore_unavailable_definition, self.manifest["definitions"])
+        ):
+            pass
+
+    def _restore_unavailable_definition(self, key: tuple[str, str]) -> bool:
+        module_name, name = key
+        if type(vars(sys.modules[module_name]).get(name)) is UnavailableValue:
+            variable = Variable(module_name, (name,))
+            with contextlib.suppress(Exception, UnavailableValueError):
+                variable.set_value(self._load_variable(variable))
+                return True
+        return False
 
     def _import_changed_libraries(self) -> None:
         for name in sorted(
