@@ -12,6 +12,6 @@
 | Repeat the program's calls on a worker | The source does not show whether a call has run, and a call can write to a server. |
 | Refuse any unknown setter | `pyarrow.set_cpu_count` or `polars.Config.set_tbl_rows` would fail programs that are right. |
 
-- Limit: State in compiled code, behind a local variable of a setter, or behind a call's result (`library.get_options()["k"] = 1`) is still the worker's. So is an environment variable that only a library reads. `test_library_has_state_that_only_its_code_can_reach` is expected to fail.
+- Limit: State in compiled code, or behind a call with arguments (`library.get_table("a")["k"] = 1`), is still the worker's. So is an environment variable that only a library reads. `test_library_has_state_that_only_its_code_can_reach` is expected to fail.
 - Cost: CPU seconds in `map_batches`, measured under load: a lambda 0.010 to 0.014 before, and 0.014 to 0.018 now. With 30 modules of the program, 0.016 before, and now 0.15 to 0.18 for the first call and 0.04 for later ones. A dict of 500,000 strings with colons, 0.8 to 0.9 before and 1.1 now.
-- Tests: `test_library_has_the_changes_of_the_program`, `test_settings_of_common_libraries_are_sent`, `test_unused_changes_are_not_sent` and `test_library_state_that_cannot_be_sent_fails_the_job`.
+- Tests: `test_library_has_the_changes_of_the_program`, `test_results_of_getters_have_the_changes_of_the_program`, `test_settings_of_common_libraries_are_sent`, `test_unused_changes_are_not_sent` and `test_library_state_that_cannot_be_sent_fails_the_job`.

@@ -621,7 +621,7 @@ FACTOR = 1
 OPTIONS = {"depth": 1}
 RULES = {}
 PROFILE = types.SimpleNamespace(width=1)
-_offset = 0
+_offset = _bounds = 0
 _registry = {}
 _opaque_state = [[0]]
 class Model:
@@ -629,14 +629,20 @@ class Model:
 def set_offset(offset):
     global _offset
     _offset = offset
+    _rebuild_bounds()
+def _rebuild_bounds():
+    global _bounds
+    _bounds = _offset, _offset + 1
 def register_rule(name, rule): _registry[name] = rule
 def set_opaque_value(value): next(iter(_opaque_state))[0] = value
 def get_options(): return OPTIONS
 def get_label(): return "library"
+@functools.cache
+def load_table(): return {"A": 1}
 def multiply(factor):
     return lambda function: functools.wraps(function)(lambda: factor * function())
 def describe_state(options=OPTIONS, rules=RULES):
-    return FACTOR, options, rules, PROFILE, _offset, Model.height, get_label(), [
+    return FACTOR, options, rules, PROFILE, _offset, _bounds, Model.height, get_label(), [
         rule() for rule in _registry.values()
     ]
 """
@@ -694,6 +700,39 @@ def test_library_has_the_changes_of_the_program(library_program: Program) -> Non
             library.register_rule("ten", lambda: 10)
         configure()
         compare_results(lambda: reports.describe_state(), **LIBRARIES)
+        """)
+
+
+def test_results_of_getters_have_the_changes_of_the_program(
+    library_program: Program,
+) -> None:
+    library_program.write_file(
+        "settings.py",
+        """
+        import functools
+        FACTOR = 1
+        @functools.cache
+        def get_config(): return {"depth": 1, "factor": FACTOR}
+        """,
+    )
+    library_program.run_script("""
+        import functools, scaling, settings
+        @functools.cache
+        def get_names(): return ["a"]
+        def configure():
+            scaling.get_options()["depth"] = 2
+            profile = scaling.PROFILE
+            profile.width = 3
+            table = scaling.load_table()
+            table["A"] = 4
+            settings.FACTOR = 5
+            settings.get_config()["depth"] = 6
+            get_names().append("b")
+        configure()
+        compare_results(
+            lambda: (scaling.describe_state(), scaling.load_table(), settings.get_config(), get_names()),
+            **LIBRARIES,
+        )
         """)
 
 

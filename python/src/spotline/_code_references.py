@@ -2,6 +2,7 @@
 
 import dis
 import importlib.util
+import itertools
 import re
 import types
 from collections.abc import Iterator
@@ -34,6 +35,17 @@ def list_global_names(code: types.CodeType) -> Iterator[str]:
         for instruction in dis.get_instructions(nested_code):
             if instruction.opname in ("LOAD_GLOBAL", "LOAD_NAME", "IMPORT_NAME"):
                 yield instruction.argval
+
+
+def find_returned_global(code: types.CodeType) -> str | None:
+    """Returns the name if each `return` statement has that global as its value."""
+    instructions = list(dis.get_instructions(code))
+    names = {
+        previous.argval if previous.opname == "LOAD_GLOBAL" else None
+        for previous, instruction in itertools.pairwise(instructions)
+        if instruction.opname == "RETURN_VALUE"
+    }
+    return names.pop() if len(names) == 1 else None
 
 
 def list_imported_names(code: types.CodeType, package: str | None) -> Iterator[str]:

@@ -15,10 +15,11 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
+from spotline._code_references import find_returned_global
 from spotline._own_modules import OwnModules, get_library_name, get_namespace
 from spotline._program.settings import SETTINGS
 from spotline._program.structure import CONTAINER_TYPES, CONTENT_STEP
-from spotline._program.variables import Variable, apply_step, find_definition
+from spotline._program.variables import CALL_STEP, Variable, apply_step, find_definition
 from spotline._source_writes import Call, Path, SourceWrites, find_writes
 
 # Their state describes the client's process or machine, or is seeded on a worker.
@@ -102,6 +103,12 @@ class LibraryChanges:
             and get_library_name(module_name) not in _PROCESS_LIBRARIES
         )
 
+    def _is_uncompared(self, variable: Variable) -> bool:
+        """A cached result is the state of functools, also for a function of the program."""
+        return self._is_library(variable.module_name) or (
+            CALL_STEP in variable.steps and self._modules.is_own(variable.module_name)
+        )
+
     def _is_library_function(self, value: Any) -> bool:
         return type(value) in (
             types.FunctionType,
@@ -112,7 +119,7 @@ class LibraryChanges:
     def _list_call_targets(
         self, function: Any, is_setter: bool, depth: int
     ) -> Iterator[tuple[Variable, bool]]:
-        """Yields all that a setter writes, and what another function writes from a parameter."""
+        """Yields all that a setter writes, and what another function computes."""
         try:
             definition = inspect.unwrap(getattr(function, "__func__", function))
             writes = find_writes(textwrap.dedent(inspect.getsource(definition)))
@@ -128,17 +135,22 @@ class LibraryChanges:
             parameter_names.discard(code.co_varnames[0])
         for path, names in writes.targets:
             has_parameter = not parameter_names.isdisjoint(names)
-            if (is_setter or has_parameter) and (
+            # A helper's constant, such as `_is_loaded = True`, would prevent a worker's own load.
+            is_derived = depth > 1 and len(names) > 1
+            if (is_setter or is_derived or (has_parameter and depth == 1)) and (
                 variable := self._find_target(path, namespace, writes)
             ):
                 yield variable, is_setter and has_parameter and len(path) == 1
         if is_setter and depth < _MAX_CALL_DEPTH:
             for call in writes.calls:
                 callee, _ = self._resolve_path(call.path, namespace, writes)
-                if self._is_library_function(callee) and _SETTER_NAME.fullmatch(
-                    str(call.path[-1])
+                is_nested_setter = bool(_SETTER_NAME.fullmatch(str(call.path[-1])))
+                if self._is_library_function(callee) and (
+                    is_nested_setter or callee.__module__ == function.__module__
                 ):
-                    yield from self._list_call_targets(callee, True, depth + 1)
+                    yield from self._list_call_targets(
+                        callee, is_nested_setter, depth + 1
+                    )
 
     def _find_target(
         self, path: Path, namespace: dict[str, Any], writes: SourceWrites
@@ -159,7 +171,7 @@ class LibraryChanges:
             ):
                 return None
             variable = variable or self._variables_by_id.get(id(owner))
-        if not (variable and self._is_library(variable.module_name)):
+        if not (variable and self._is_uncompared(variable)):
             return None
         variable = variable.create_child(step)
         with contextlib.suppress(Exception):
@@ -183,7 +195,9 @@ class LibraryChanges:
         for step in (None, *steps):
             if value is _ABSENT or step == CONTENT_STEP:
                 return _ABSENT, None
-            if step is not None:
+            if step == CALL_STEP:
+                value, variable = self._resolve_result(value)
+            elif step is not None:
                 variable = variable or self._variables_by_id.get(id(value))
                 value = self._read_step(value, step, variable)
                 variable = variable and variable.create_child(step)
@@ -193,11 +207,29 @@ class LibraryChanges:
                 variable = find_definition(value) or variable
         return value, variable
 
+    def _resolve_result(self, function: Any) -> tuple[Any, Variable | None]:
+        """Finds the object that each call returns, without running the function's code."""
+        with contextlib.suppress(Exception):
+            if type(function) is functools._lru_cache_wrapper:
+                definition = find_definition(function)
+                if (
+                    definition
+                    and function.cache_info().currsize
+                    and not inspect.signature(function).parameters
+                ):
+                    return function(), definition.create_child(CALL_STEP)
+            elif type(function) is types.FunctionType and (
+                name := find_returned_global(function.__code__)
+            ):
+                variable = Variable(function.__globals__["__name__"], (name,))
+                return variable.get_value(), variable
+        return _ABSENT, None
+
     def _read_step(self, owner: Any, step: Any, variable: Variable | None) -> Any:
         """Runs no property of the program's objects, and loads no lazy module."""
         if issubclass(type(owner), types.ModuleType):
             return get_namespace(owner).get(step, _ABSENT)
-        if not (variable and self._is_library(variable.module_name)):
+        if not (variable and self._is_uncompared(variable)):
             return _ABSENT
         with contextlib.suppress(Exception):
             return (

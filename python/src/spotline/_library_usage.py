@@ -8,7 +8,7 @@ import inspect
 import os
 import sys
 import types
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -56,9 +56,9 @@ class LibraryUsage:
             )
 
     def select_variables(
-        self, excluded_variables: set[Variable]
+        self, excluded_variables: set[Variable], is_sent: Callable[[Variable], bool]
     ) -> dict[Variable, bool]:
-        """Returns a part of `LibraryChanges.variables`."""
+        """Returns a part of `LibraryChanges.variables`. `is_sent` selects among the program's."""
         variables = self._changes.variables.keys() - excluded_variables
         if not variables:
             return {}
@@ -69,6 +69,7 @@ class LibraryUsage:
             variable: self._changes.variables[variable]
             for variable in sorted(variables, key=str)
             if get_library_name(variable.module_name) in library_names
+            or is_sent(variable)
         }
 
     def get_settings(self) -> dict[tuple[str, str], object]:

@@ -230,7 +230,13 @@ class _ProgramCollector:
         return sum(map(len, collections)) > initial_count
 
     def _add_library_state(self) -> None:
-        variables = self._libraries.select_variables(self._examined_variables)
+        variables = self._libraries.select_variables(
+            self._examined_variables,
+            lambda variable: (
+                variable.steps[0] in self._read_names
+                and variable.module_name in self._sources.keys() | self._script_names
+            ),
+        )
         self._examined_variables.update(variables)
         for variable, is_required in variables.items():
             self._add_variable(variable)

@@ -7,7 +7,7 @@ import warnings
 from collections.abc import Iterator
 
 from spotline._program.structure import CONTENT_STEP
-from spotline._program.variables import Step
+from spotline._program.variables import CALL_STEP, Step
 
 # A name, and the steps from its value.
 Path = tuple[Step, ...]
@@ -44,6 +44,8 @@ def convert_path(node: ast.expr) -> Path:
             return _extend_path(convert_path(base), name)
         case ast.Subscript(value=base, slice=ast.Constant(value=str(key))):
             return _extend_path(convert_path(base), (key,))
+        case ast.Call(func=base, args=[], keywords=[]):
+            return _extend_path(convert_path(base), CALL_STEP)
         case ast.Subscript(value=base):
             return _extend_path(convert_path(base), CONTENT_STEP)
     return ()
@@ -119,7 +121,23 @@ def find_writes(source: str | bytes) -> SourceWrites:
                 | ast.Return()
             ):
                 _add_statement(writes, node, global_names)
+    writes.targets += list(_list_aliased_targets(writes, nodes))
     return writes
+
+
+def _list_aliased_targets(
+    writes: SourceWrites, nodes: list[ast.AST]
+) -> Iterator[tuple[Path, set[str]]]:
+    """After `options = library.OPTIONS` in any scope, a write to `options` is one to the latter."""
+    paths_by_alias: dict[Step, set[Path]] = {}
+    for node in nodes:
+        match node:
+            case ast.Assign(targets=[ast.Name(id=name)], value=value):
+                paths_by_alias.setdefault(name, set()).add(convert_path(value))
+    for (root, *steps), names in writes.targets:
+        for path in paths_by_alias.get(root, ()) if steps else ():
+            if path:
+                yield functools.reduce(_extend_path, steps, path), names
 
 
 def _add_statement(

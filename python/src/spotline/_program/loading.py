@@ -23,7 +23,13 @@ from typing import Any, TypedDict
 
 from .pickling import ValuePickler, ValueUnpickler
 from .settings import restore_setting
-from .variables import Step, UnavailableValue, UnavailableValueError, Variable
+from .variables import (
+    CALL_STEP,
+    Step,
+    UnavailableValue,
+    UnavailableValueError,
+    Variable,
+)
 
 MANIFEST_NAME = "program.pickle"
 _RECOVERY_NAME = "__spotline_recover__"
@@ -127,6 +133,7 @@ class _Program:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._cached_values: dict[Variable, Any] = {}
         self._restored_definitions: set[Variable] = set()
         self.manifest: Manifest = _load_pickle((directory / MANIFEST_NAME).read_bytes())
         self._groups_by_variable = {
@@ -221,6 +228,8 @@ class _Program:
         return module_name in self.manifest["scripts"]
 
     def _is_unchanged(self, group: VariableGroup) -> bool:
+        if any(CALL_STEP in steps for _, steps in group["variables"]):
+            return False
         with contextlib.suppress(Exception, UnavailableValueError):
             values = [variable.get_value() for variable in _list_variables(group)]
             content = ValuePickler(self._is_own, self._is_script).dump_value(
@@ -260,6 +269,8 @@ class _Program:
         self._assign_values(function_group, values)
         if has_changes:
             self._clear_caches()
+        for variable, value in self._cached_values.items():
+            self._assign_value(variable, value)
         return function
 
     def _import_modules(self) -> None:
@@ -314,13 +325,21 @@ class _Program:
         """Returns whether it has replaced a function or a class."""
         has_new_definition = False
         for variable, value in zip(_list_variables(group), values, strict=True):
-            # The worker can lack a library.
-            if variable.module_name in sys.modules:
-                try:
-                    variable.set_value(value)
-                except (Exception, UnavailableValueError) as error:  # noqa: BLE001
-                    has_new_definition |= self._replace_definition(variable, error)
+            if CALL_STEP in variable.steps:
+                # It must outlast the clearing of the caches.
+                self._cached_values[variable] = value
+            else:
+                has_new_definition |= self._assign_value(variable, value)
         return has_new_definition
+
+    def _assign_value(self, variable: Variable, value: Any) -> bool:
+        # The worker can lack a library.
+        if variable.module_name in sys.modules:
+            try:
+                variable.set_value(value)
+            except (Exception, UnavailableValueError) as error:  # noqa: BLE001
+                return self._replace_definition(variable, error)
+        return False
 
     def _replace_definition(self, variable: Variable, error: BaseException) -> bool:
         """The import has defined another function or class than the client has."""

@@ -5,13 +5,15 @@ import enum
 import functools
 import sys
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NoReturn
 
 from .structure import ACCESSORS, REGISTRY_STEP, is_internal_name, list_class_steps
 
 # An attribute's name, a key of `ACCESSORS`, a cell's index, or a mapping's key in a tuple.
 Step = str | int | tuple[str]
+# Calls a function without arguments.
+CALL_STEP = "<call>"
 
 
 def apply_step(owner: Any, step: Step) -> Any:
@@ -19,9 +21,11 @@ def apply_step(owner: Any, step: Step) -> Any:
         return owner.__closure__[step].cell_contents
     if isinstance(step, tuple):
         # A defaultdict would add the key.
-        if step[0] not in owner:
+        if not isinstance(owner, Mapping) or step[0] not in owner:
             raise KeyError(*step)
         return owner[step[0]]
+    if step == CALL_STEP:
+        return owner()
     if step in ACCESSORS:
         return ACCESSORS[step].get_value(owner)
     if isinstance(owner, type | types.ModuleType):
