@@ -35,7 +35,8 @@ final class Reaper implements AutoCloseable {
             fi
             # A process that is still exiting can create a file during the deletion.
             for _ in {1..50}; do
-              rm -rf -- "$@"
+              # A command can leave a read-only directory.
+              rm -rf -- "$@" || find "$@" -type d -exec chmod u+rwx {} ';'
               sleep 0.1
               ls -d -- "$@" | grep -q . || break
             done

@@ -1,5 +1,6 @@
 package io.spotline.storage.object;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
@@ -175,10 +176,18 @@ public final class LocalFiles {
         syncPath(getParent(directory));
     }
 
-    /** Deletes {@code path} recursively if it exists. Symbolic links are not followed. */
+    /**
+     * Deletes {@code path} recursively if it exists, including the user's read-only directories.
+     * Symbolic links are not followed.
+     */
     public static void deleteTree(Path path) throws IOException {
         for (int passCount = 1; ; passCount++) {
             if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+                // Without effect on the directory of another user, or one that has vanished.
+                File directory = path.toFile();
+                directory.setReadable(true);
+                directory.setWritable(true);
+                directory.setExecutable(true);
                 for (Path child : listChildren(path)) {
                     deleteTree(child);
                 }

@@ -5,15 +5,13 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.spotline.protocol.Identifiers;
+import io.spotline.storage.object.LocalFiles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -164,13 +162,9 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Deletes a file or a directory tree, if it exists, without following links. Logs failures. */
     public static void deleteTree(Path path) {
-        try (Stream<Path> entries = Files.walk(path)) {
-            for (Path entry : entries.sorted(Comparator.reverseOrder()).toList()) {
-                Files.deleteIfExists(entry);
-            }
-        } catch (NoSuchFileException _) {
-            // There is nothing to delete.
-        } catch (IOException | UncheckedIOException e) {
+        try {
+            LocalFiles.deleteTree(path);
+        } catch (IOException e) {
             LOG.warn("Cannot delete {}: {}", path, e.toString());
         }
     }
