@@ -8,6 +8,7 @@ Found by independent testers (models) of the data path and of the core. Fixed. N
 | A correct `withUnchangedKeys()` after that join failed the job. | `KeyReuse` took the join by leaf index for one by the job's `Long` key. | `Node.hasInternalKeys` ends its search. | `OverlapJoinTest.shufflesItsResultsAgainDespiteUnchangedKeys` |
 | A counter in a key function counted each record once per estimate, broadcast join, `overlapJoin` or branch, or failed the job. | Each of them calls the function apart from the dataset's shuffle. | `KeyCalls` lets one planned node count. For branches that is a node of `SharedKeys` outside them. | `KeyCallsTest` |
 | It still counted once more for each `orderValuesBy` or `withUnchangedKeys`. An independent tester (a model) of the fix found this. | Each adds a shuffle with the same function. | That shuffle is one of the `KeyCalls` of the first. | `KeyCallsTest` |
+| An unfinished job of 0.5.0 kept such counts across the upgrade. | Its completed stages were kept. | It starts again. One that shares a key function among branches still counts once per branch, because its plan is fixed and lacks the node of `SharedKeys`. | `JobUpgraderTest` |
 | It counted a record above 1 MiB twice in a shared combiner. | The key was computed again after a flush. | That call counts nothing. | `KeyCallsTest.countsALargeRecordOnceInASharedCombiner` |
 | `distinct()` returned `alpha` for `Alpha`, and changed the tag types of BAM records. | It decoded its results from the keys, which hold the results of `@ComparedByAccessor` accessors. | For such a type it keeps the first record of each key. | `AggregationTest.distinctKeepsTheFieldsThatAnAccessorHides` |
 | A parallel sum over `Lookup.getAll` depended on the worker's memory. | A mapped table's list lacked `RandomAccess`, so streams split it differently. | It has that interface. | `MappedTableTest.splitsItsValuesLikeAListOnTheHeap` |

@@ -83,6 +83,15 @@ enum RestartReason {
                             .refersTo(
                                     "io/spotline/api/",
                                     "distinct|overlapJoin|estimateQuantilesByKey")),
+    COUNTED_KEYS(
+            5,
+            "a counter in a key function counts each record once",
+            job ->
+                    job.submission().getGraph().getCounterNamesCount() > 0
+                            && job.code()
+                                    .refersTo(
+                                            "io/spotline/api/",
+                                            "broadcast|withUnchangedKeys|orderValuesBy|estimate.*")),
     EXCLUDED_BRANCHES(
             5,
             "a fault of a machine or of a shared file excludes no branch",

@@ -67,6 +67,12 @@ class JobUpgraderTest {
         }
     }
 
+    static final class BroadcastTable {
+        static Object readTable(Pipeline pipeline) {
+            return pipeline.range(1).keyByLong(number -> number).broadcast();
+        }
+    }
+
     static final class MathCall {
         static final double POWER = Math.pow(2, 0.1);
     }
@@ -152,6 +158,17 @@ class JobUpgraderTest {
                         RestartReason.BRANCH_TABLES.description,
                         RestartReason.SIGNALLED_COMMANDS.description,
                         RestartReason.EXCLUDED_BRANCHES.description);
+    }
+
+    @Test
+    void restartsAJobThatCallsAKeyFunctionTwiceOnlyIfItHasCounters() throws IOException {
+        JarReferences code = scanClass("BroadcastTable", "");
+        JobSubmitted.Builder submission = createSubmission(5);
+        assertThat(listReasons(submission, code)).isEmpty();
+
+        submission.getGraphBuilder().addCounterNames("rows");
+
+        assertThat(listReasons(submission, code)).singleElement().asString().contains("counter");
     }
 
     @Test
