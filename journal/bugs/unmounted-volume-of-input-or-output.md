@@ -8,6 +8,7 @@ Found by an independent tester (a model) of the known issues. Fixed for volumes 
   An entry with `noauto` does not count.
 - **Second find:** An independent tester (a model) of the fix showed that `**` still omitted a volume behind a link in its tree, or whose entry has a link or an octal escape other than `\040`.
   The check now covers the links that the listing follows, and resolves and decodes the entry.
+- **Third find:** `DIRECTORY/*/NAME` omitted a volume whose mount point did not exist, so that no listing had it. The wildcard is now matched against the configured mount points too.
 - **Cost:** Two small files are read per listing pass. Only if a listed volume is not mounted, most directories are resolved, and the tree of `**` is listed once more.
-- **Limit:** Nothing tells a bare mount point outside `/etc/fstab` from an empty directory. `DIRECTORY/*/NAME` omits a volume whose mount point does not exist.
+- **Limit:** Nothing tells a bare mount point outside `/etc/fstab` from an empty directory.
 - **Tests:** `MarkerCreatorTest.requiresTheConfiguredVolumeOfAJobWithoutParts`, `UnmountedVolumeTest`, `MountTableTest`

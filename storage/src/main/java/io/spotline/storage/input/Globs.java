@@ -20,6 +20,7 @@ import io.spotline.storage.output.DestinationClaim;
 import io.spotline.storage.output.ListedOutput;
 import io.spotline.storage.output.MountTable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,12 +29,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
@@ -82,6 +85,11 @@ public final class Globs {
     private final Map<String, IOException> errorsByUri = new ConcurrentHashMap<>();
     private final Set<String> listedDirectoryUris = ConcurrentHashMap.newKeySet();
     private final Set<String> recursivePrefixUris = ConcurrentHashMap.newKeySet();
+
+    /** Each listed directory with the pattern of the subdirectories that the glob enters. */
+    private final Queue<Map.Entry<String, GlobPattern>> directoryPatterns =
+            new ConcurrentLinkedQueue<>();
+
     // Read before the first listing of a local directory.
     private @Nullable List<Path> initialMountPoints;
     // The state of the current alternative.
@@ -217,16 +225,34 @@ public final class Globs {
                                 + prefixUri.substring(nameIndex));
             }
         }
-        Optional<Path> point =
-                mounts.findBareMountPoint(
-                        Stream.concat(listedDirectoryUris.stream(), linkUris.stream())
-                                .map(StorageUris::getPath)
-                                .toList(),
-                        treePrefixes);
+        List<Path> directories = listMatchedMountDirectories(mounts.readInactiveMountPoints());
+        Stream.concat(listedDirectoryUris.stream(), linkUris.stream())
+                .forEach(uri -> directories.add(StorageUris.getPath(uri)));
+        Optional<Path> point = mounts.findBareMountPoint(directories, treePrefixes);
         if (point.isPresent()) {
             throw new IllegalArgumentException(
                     "glob=%s: %s".formatted(glob, mounts.describeBareMountPoint(point.get())));
         }
+    }
+
+    /** Returns those of {@code points} that a wildcard would enter if their directory existed. */
+    private List<Path> listMatchedMountDirectories(List<Path> points) throws IOException {
+        List<Path> matchedPoints = new ArrayList<>();
+        for (Map.Entry<String, GlobPattern> entry : directoryPatterns) {
+            for (String uri : List.of(entry.getKey(), StorageUris.resolveLinks(entry.getKey()))) {
+                Path parent = StorageUris.getPath(uri);
+                for (Path point : points) {
+                    if (point.startsWith(parent) && !point.equals(parent)) {
+                        Path name = point.getName(parent.getNameCount());
+                        if (entry.getValue().matchesPath(name.toString())
+                                && Files.notExists(parent.resolve(name))) {
+                            matchedPoints.add(point);
+                        }
+                    }
+                }
+            }
+        }
+        return matchedPoints;
     }
 
     /** A client repeats a request after an I/O error, and would then omit the same files. */
@@ -329,6 +355,9 @@ public final class Globs {
             }
         }
         Listing listing = listEntries(directoryUri, pattern);
+        if (!isLastSegment) {
+            directoryPatterns.add(Map.entry(directoryUri, pattern));
+        }
         recordLiteralNames(
                 directoryUri, segments[0], isLastSegment ? listing.objects().keySet() : Set.of());
         recordLiteralNames(directoryUri, segments[0] + "/", listing.directoryUris());

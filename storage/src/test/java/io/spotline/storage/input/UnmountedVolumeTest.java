@@ -76,6 +76,16 @@ class UnmountedVolumeTest {
                 .hasMessageContaining("two, which is not mounted");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"data/*/a/x.txt", "link/*/a/x.txt"})
+    void refusesAGlobThatWouldMatchAnAbsentMountPoint(String pattern) throws IOException {
+        Files.delete(directory.resolve("data/two"));
+
+        assertThatThrownBy(() -> expandGlob(pattern))
+                .hasMessageContaining("data/two, which is not mounted");
+        expandGlob("data/o*/a/*");
+    }
+
     private void expandGlob(String pattern) throws IOException {
         Globs.findStableMatches(
                 new DirectoryObjectStore(),
