@@ -51,7 +51,7 @@ ends after the export has exited. S3 has no write that is conditional on other k
 
 ## Parts are deleted while the manifest's PUT is in flight
 
-**Undecidable**; [the proof](bugs/successor-completes-job-without-parts.md) stands. I looked for evidence that survives a move of the output: a second object
+**Undecidable**, so the job [fails by name](bugs/successor-completes-job-without-parts.md). I looked for evidence that survives a move of the output: a second object
 outside the output, written after the PUT. The leader can die between the two writes, so that only moves the interval.
 
 ## A named text file of 0.3.0

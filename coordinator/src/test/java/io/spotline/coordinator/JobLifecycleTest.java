@@ -18,8 +18,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An accepted job, from the reservation of its output to the publication. */
 class JobLifecycleTest extends SingleMemberFixture {
@@ -114,6 +117,50 @@ class JobLifecycleTest extends SingleMemberFixture {
             for (String jobId : group.listJobIds()) {
                 assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {34, 39, 80, 200})
+    void completesJobWhateverTheLengthOfItsOutputName(int length) throws Exception {
+        String jobId = group.submitJob("o".repeat(length));
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+
+            assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");
+        }
+    }
+
+    @Test
+    void keepsItsTenureAfterUncheckedExceptionsInACleanupAndAPublication() throws Exception {
+        String cancelledJobId = group.submitJob("cancelled");
+        String jobId = group.submitJob("output");
+        AtomicBoolean hasThrown = new AtomicBoolean();
+        group.store.callListener =
+                methodName -> {
+                    if (methodName.equals("deletePrefix") && !hasThrown.getAndSet(true)) {
+                        throw new IllegalStateException("cleanup defect");
+                    }
+                };
+        group.store.lookupListener =
+                uri -> {
+                    if (uri.contains("/.staging-")) {
+                        throw new IllegalStateException("publication defect");
+                    }
+                };
+        group.cancelJob(cancelledJobId);
+        waitUntil("the cleanup has thrown", hasThrown::get);
+
+        try (ScriptedWorker worker = connectToLeader(group, createRegistration(1))) {
+            worker.completeTasks(2);
+            waitUntil(
+                    "the job is stalled with the exception",
+                    () -> group.getJob(jobId).getStallReason().contains("publication defect"));
+            group.store.lookupListener = _ -> {};
+
+            JobReport report = group.waitForJobEnd(jobId);
+            assertThat(report.getState()).isEqualTo("completed");
+            assertThat(report.getLeaderChangeCount()).isZero();
         }
     }
 

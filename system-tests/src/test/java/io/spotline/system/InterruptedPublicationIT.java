@@ -10,7 +10,6 @@ import io.spotline.testbed.store.FaultRule;
 import io.spotline.testsupport.Conditions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader dies during the PUT of a manifest. */
 class InterruptedPublicationIT extends WorkerFaultFixture {
@@ -33,7 +32,7 @@ class InterruptedPublicationIT extends WorkerFaultFixture {
     }
 
     @Test
-    void completesJobWhoseOutputWasMovedBeforeARefusedListing() throws Exception {
+    void failsJobWhoseOutputWasMovedBeforeARefusedListing() throws Exception {
         startCluster();
         cluster.storeFaults.addRule(
                 FaultRule.createRule("PUT", "_manifest\\.json$", FaultRule.Action.HOLD_AFTER)
@@ -50,7 +49,9 @@ class InterruptedPublicationIT extends WorkerFaultFixture {
                 jobId, "the job stalls", job -> job.getStallReason().contains("cannot publish"));
         cluster.storeFaults.clearRules();
 
-        cluster.awaitState(jobId, JobStates.COMPLETED);
+        assertThat(cluster.awaitState(jobId, JobStates.FAILED).getFailure().getMessage())
+                .contains("deleted or moved before the job had completed");
+        assertThat(cluster.store.findObject(OutputLayout.getManifestUri(OUTPUT_URI))).isEmpty();
     }
 
     @Test
@@ -77,7 +78,6 @@ class InterruptedPublicationIT extends WorkerFaultFixture {
     }
 
     @Test
-    @ExpectedToFail("The store looks the same as after the move of a published output")
     void completesNoJobWhosePartsWereDeletedBeforeThePut() throws Exception {
         startCluster();
         String jobId = deleteOutputBeforeThePut();

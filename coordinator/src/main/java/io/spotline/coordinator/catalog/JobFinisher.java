@@ -205,7 +205,7 @@ public final class JobFinisher {
         try {
             deletion.deleteObjects();
             return true;
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }

@@ -327,7 +327,7 @@ public final class JobPublisher {
                 job,
                 () -> {
                     try {
-                        publishOutput(submission, decision, attempts);
+                        boolean hasFiles = publishOutput(submission, decision, attempts);
                         if (attempts.mayFollowEarlierExecution(submission)
                                 && holdsDamagedOutput(job)) {
                             // With these records, the cleanup keeps the published parts.
@@ -336,7 +336,7 @@ public final class JobPublisher {
                             failJob(job, DAMAGED_OUTPUT_REASON);
                             return;
                         }
-                        if (publisher.hasOrphanedManifest(convertCommit(job, decision))) {
+                        if (!hasFiles) {
                             failJob(
                                     job,
                                     "all of its files were deleted or moved before the job had completed");
@@ -394,7 +394,8 @@ public final class JobPublisher {
         rejectionCountsByJobId.remove(jobId);
     }
 
-    private void publishOutput(
+    /** Returns false if all files of an S3 output are gone. */
+    private boolean publishOutput(
             JobSubmitted submission, CommitDecided decision, PublicationAttempts attempts)
             throws IOException, InterruptedException {
         JobDefinition job = submission.getDefinition();
@@ -428,22 +429,21 @@ public final class JobPublisher {
         try {
             Futures.awaitResult(publication);
         } catch (ObjectNotFoundException e) {
-            // The parts existed at the decision, and only a published output is a user's to move.
-            if (!decision.getIsVerified()
-                    || !StorageUris.isS3Uri(job.getOutputUri())
-                    || attempts.isUnpublished()
-                    || attempts.wasRefused()
+            if (!StorageUris.isS3Uri(job.getOutputUri())
+                    || e.isBucketAbsent()
                     || !jobPublisher.areAllPartsAbsent(commit)) {
                 throw e;
             }
-            leader.getAppender()
-                    .proposeLogMessage(
-                            job.getJobId(),
-                            "the output has been moved or deleted since its commit was decided");
+            // The move of a published output leaves the same objects as the deletion of its parts.
+            return false;
         }
+        return !publisher.hasOrphanedManifest(commit);
     }
 
-    /** Retries every error after which the output may be published or may still become so. */
+    /**
+     * Retries every error after which the output may be published or may still become so. An
+     * unchecked exception stalls only this job, because every successor would throw it too.
+     */
     private void retryStep(JobDefinition job, Step step) throws IOException, InterruptedException {
         long jobId = job.getJobId();
         // A user may have moved or deleted the output of an ended job.
@@ -451,7 +451,7 @@ public final class JobPublisher {
             try {
                 runWatchedStep(job, step);
                 break;
-            } catch (IOException e) {
+            } catch (IOException | RuntimeException e) {
                 if (isFinalError(jobId, e)) {
                     failJob(job, String.valueOf(e.getMessage()));
                     break;
@@ -484,7 +484,7 @@ public final class JobPublisher {
         }
     }
 
-    private boolean isFinalError(long jobId, IOException error) {
+    private boolean isFinalError(long jobId, Exception error) {
         return switch (error) {
             // Like an unmounted volume, an absent bucket can return with a published output.
             case ObjectNotFoundException e when e.isBucketAbsent() ->

@@ -132,7 +132,7 @@ public record OutputManifest(
     public static OutputManifest createManifest(OutputCommit commit, String baseUri) {
         HexFormat hex = HexFormat.of();
         HashStream64 commitHash = Hashing.xxh3_64().hashStream().putLong(commit.jobId());
-        int baseLength = StorageUris.joinUri(baseUri, "").length();
+        String basePrefix = StorageUris.joinUri(baseUri, "");
         List<Entry> files = new ArrayList<>();
         Map<String, TsvValues> tsvValues = new TreeMap<>();
         for (OutputCommit.Output output : commit.outputs()) {
@@ -153,10 +153,14 @@ public record OutputManifest(
                                 output.fileSuffix(),
                                 output.getTaskIndex(index),
                                 part.objectId());
+                if (!attemptUri.startsWith(basePrefix)) {
+                    throw new IllegalArgumentException(
+                            "baseUri=%s does not contain %s".formatted(baseUri, attemptUri));
+                }
                 files.add(
                         new Entry(
                                 path,
-                                attemptUri.substring(baseLength),
+                                attemptUri.substring(basePrefix.length()),
                                 part.length(),
                                 hex.toHexDigits(part.digest()),
                                 null,

@@ -139,10 +139,12 @@ public final class OutputPublisher {
     /** Returns whether the S3 output has the manifest of {@code commit}, but none of its files. */
     public boolean hasOrphanedManifest(OutputCommit commit) throws IOException {
         String outputUri = commit.outputUri();
+        if (!StorageUris.isS3Uri(outputUri)) {
+            return false;
+        }
         List<OutputManifest.Entry> parts = OutputManifest.createManifest(commit, outputUri).files();
         // The lookup of one part usually spares the download of the manifest.
-        return StorageUris.isS3Uri(outputUri)
-                && !parts.isEmpty()
+        return !parts.isEmpty()
                 && store.findObject(StorageUris.joinUri(outputUri, parts.getFirst().object()))
                         .isEmpty()
                 && findOrphanedManifest(outputUri).isPresent()
