@@ -168,8 +168,8 @@ MUTANTS = {
     ),
     "stalls": Mutant(
         "Outages",
-        "Math.max(1, jobSetting > 0 ? jobSetting : defaultMinWorkerCount)",
-        "0",
+        "1, options.getMinWorkerCount() > 0 ? options.getMinWorkerCount() : defaultCount",
+        "0, 0",
         "worker_shortage",
     ),
     "store_outages": Mutant(
