@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -89,13 +89,13 @@ final class TableLogs {
                 parentUris.add(uri.substring(0, uri.lastIndexOf('/') + 1));
             }
         }
-        SortedSet<String> directoryUris = new TreeSet<>();
+        NavigableSet<String> directoryUris = new TreeSet<>();
         for (String uri : parentUris) {
             directoryUris.addAll(listDirectories(uri));
             directoryUris.addAll(
                     listDirectories(StorageUris.joinUri(StorageUris.resolveLinks(uri), "")));
         }
-        SortedSet<String> logUris = new TreeSet<>();
+        NavigableSet<String> logUris = new TreeSet<>();
         for (String uri : directoryUris) {
             boolean isListed =
                     listedPrefixes.contains(uri)
