@@ -92,7 +92,8 @@ final class S3Clients {
                                 override ->
                                         override.retryStrategy(AwsRetryStrategy.doNotRetry())
                                                 .addExecutionInterceptor(
-                                                        config.bucketOptions().createInterceptor()))
+                                                        config.bucketOptions().createInterceptor())
+                                                .addExecutionInterceptor(new CutReplies()))
                         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                         .serviceConfiguration(

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
@@ -189,8 +190,8 @@ final class S3ConditionalWriter {
         String bucket = StorageUris.getBucket(uri);
         String key = StorageUris.getKey(uri);
         try (var response = client.getObject(get -> get.bucket(bucket).key(key))) {
-            if (response.response().contentLength() != content.length) {
-                response.abort();
+            if (!Objects.equals(response.response().contentLength(), (long) content.length)) {
+                CutReplies.abortMismatch(response);
                 return false;
             }
             byte[] storedContent = response.readAllBytes();

@@ -70,14 +70,18 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public Instant readModificationTime(String uri) throws IOException {
+        String bucket = StorageUris.getBucket(uri);
+        String key = StorageUris.getKey(uri);
         return requests.sendWithRetries(
-                        uri,
-                        _ ->
-                                client.headObject(
-                                        head ->
-                                                head.bucket(StorageUris.getBucket(uri))
-                                                        .key(StorageUris.getKey(uri))))
-                .lastModified();
+                uri,
+                _ -> {
+                    Instant time =
+                            client.headObject(head -> head.bucket(bucket).key(key)).lastModified();
+                    if (time == null) {
+                        throw new IOException("the reply to HEAD lacks Last-Modified");
+                    }
+                    return time;
+                });
     }
 
     @Override
@@ -181,8 +185,8 @@ public final class S3ObjectStore implements ObjectStore {
                 uri,
                 progress -> {
                     try (var response = client.getObject(request)) {
-                        if (response.response().contentLength() != length) {
-                            response.abort();
+                        if (!Objects.equals(response.response().contentLength(), length)) {
+                            CutReplies.abortMismatch(response);
                             throw new ObjectChangedException(uri, null);
                         }
                         var content = new ByteArrayOutputStream(Math.toIntExact(length));

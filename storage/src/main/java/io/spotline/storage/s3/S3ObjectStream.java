@@ -146,7 +146,8 @@ final class S3ObjectStream extends RangeInputStream {
                         : headers.contentRange().equals("bytes " + range + "/" + object.length());
         if (!isExpectedRange
                 || !S3ObjectStore.quoteEtag(String.valueOf(headers.eTag())).equals(object.etag())) {
-            abortResponse(response);
+            openResponses.remove(response);
+            CutReplies.abortMismatch(response);
             throw new ObjectChangedException(object.uri(), null);
         }
         return response;

@@ -73,6 +73,10 @@ abstract class S3MockFixture {
                             exchange.getRequestHeaders().getFirst(tokenHeader), uploadToken);
             exchange.getResponseHeaders().set(tokenHeader, uploadToken);
             exchange.getResponseHeaders().set("ETag", "\"e\"");
+            if (exchange.getRequestMethod().equals("HEAD")) {
+                exchange.getResponseHeaders().set("Content-Length", "0");
+                exchange.getResponseHeaders().set("Last-Modified", "Thu, 01 Jan 1970 00:00:01 GMT");
+            }
             Reply reply = replies.peek();
             if (reply == null || !reply.method().equals(exchange.getRequestMethod())) {
                 exchange.sendResponseHeaders(200, -1);

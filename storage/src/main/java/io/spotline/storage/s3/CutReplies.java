@@ -1,0 +1,45 @@
+package io.spotline.storage.s3;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.Objects;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+
+/**
+ * Finds the replies whose connection has ended inside their headers, which the HTTP client takes
+ * for complete ones. Their requests are repeated.
+ */
+final class CutReplies implements ExecutionInterceptor {
+    @Override
+    public void afterUnmarshalling(
+            Context.AfterUnmarshalling context, ExecutionAttributes attributes) {
+        if (context.response() instanceof HeadObjectResponse head
+                && (head.contentLength() == null || !isWholeEtag(head))) {
+            throw SdkClientException.create("the reply to HEAD lacks Content-Length or ETag");
+        }
+    }
+
+    private static boolean isWholeEtag(HeadObjectResponse head) {
+        return head.eTag() != null && head.eTag().matches("(W/)?\".+\"|[^\"]+");
+    }
+
+    /**
+     * Aborts a response whose headers describe another version than the expected one. Throws unless
+     * the start of its body proves that those headers are complete.
+     */
+    static void abortMismatch(ResponseInputStream<GetObjectResponse> response) throws IOException {
+        try {
+            if (!Objects.equals(response.response().contentLength(), 0L) && response.read() < 0) {
+                throw new EOFException("the reply to GET ended before its body");
+            }
+        } finally {
+            response.abort();
+        }
+    }
+}
