@@ -133,6 +133,15 @@ public final class AttemptFiles {
             Map<String, ObjectInfo> objectsByUri,
             BooleanSupplier isStopped)
             throws IOException {
+        if (!StorageUris.isS3Uri(attemptsUri) && !isStopped.getAsBoolean()) {
+            for (String outputName :
+                    sourceUrisByPart.keySet().stream()
+                            .map(part -> part.object().split("/", 2)[0])
+                            .distinct()
+                            .toList()) {
+                OutputMarker.createOutputDirectory(attemptsUri, outputName);
+            }
+        }
         AtomicReference<@Nullable StorageException> recentRefusal = new AtomicReference<>();
         copier.copyParts(
                 sourceUrisByPart,

@@ -61,6 +61,19 @@ public final class OutputMarker {
                 });
     }
 
+    /**
+     * Creates the directory of {@code outputName} among the attempts, with their permissions. The
+     * leader copies files there, and workers of another user can write theirs afterwards.
+     */
+    static void createOutputDirectory(String attemptsUri, String outputName) throws IOException {
+        DirectoryObjectStore.runOperation(
+                attemptsUri,
+                directory -> {
+                    createDirectory(directory.resolve(outputName), directory);
+                    return directory;
+                });
+    }
+
     /** Creates {@code directory} and its parents; like {@code template}, if that exists. */
     private static void createDirectory(Path directory, @Nullable Path template)
             throws IOException {

@@ -155,7 +155,8 @@ public final class PartCopier {
         if (FileLists.isFileList(file)) {
             content = lists.readContent(file, baseUri);
         } else if (file.length() > MAX_SMALL_FILE_BYTES) {
-            return copyLargeObject(sourceUri, uri).findVerifiedVersion(file.getDigest());
+            return copyLargeObject(store.headObject(sourceUri), uri)
+                    .findVerifiedVersion(file.getDigest());
         } else {
             content = store.readBytes(sourceUri, file.length());
             if (!ContentDigests.computeDigest(
@@ -169,23 +170,25 @@ public final class PartCopier {
     }
 
     /**
-     * Copies an object of {@code length} bytes whose readers verify it, and whose name identifies
-     * its content.
+     * Copies an object whose readers verify it, and whose name identifies its content. Its length
+     * differs from {@code estimatedBytes} if it has been rebuilt with another codec.
      */
-    public void copyObject(String sourceUri, String uri, long length) throws IOException {
-        if (length <= MAX_SINGLE_COPY_BYTES && store.copiesOnServer(sourceUri, uri)) {
-            if (!runWithPermits(length, () -> store.copyIfSourceExists(sourceUri, uri))) {
+    public void copyObject(String sourceUri, String uri, long estimatedBytes) throws IOException {
+        if (estimatedBytes <= MAX_SINGLE_COPY_BYTES && store.copiesOnServer(sourceUri, uri)) {
+            if (!runWithPermits(estimatedBytes, () -> store.copyIfSourceExists(sourceUri, uri))) {
                 throw new ObjectNotFoundException(sourceUri, null);
             }
-        } else if (length > MAX_SMALL_FILE_BYTES) {
-            var _ = copyLargeObject(sourceUri, uri);
+            return;
+        }
+        ObjectInfo source = store.headObject(sourceUri);
+        if (source.length() > MAX_SMALL_FILE_BYTES) {
+            var _ = copyLargeObject(source, uri);
         } else {
-            var _ = store.createObject(uri, store.readBytes(sourceUri, length));
+            var _ = store.createObject(uri, store.readBytes(sourceUri, source.length()));
         }
     }
 
-    private CopyResult copyLargeObject(String sourceUri, String uri) throws IOException {
-        ObjectInfo source = store.headObject(sourceUri);
+    private CopyResult copyLargeObject(ObjectInfo source, String uri) throws IOException {
         return runWithPermits(source.length(), () -> transfers.copyObject(source, uri));
     }
 
