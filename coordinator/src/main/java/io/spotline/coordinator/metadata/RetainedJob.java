@@ -46,7 +46,7 @@ final class RetainedJob {
 
     /** The slots that a job keeps when it starts again from its input. */
     private static final Set<RecordCase> RESTART_SLOT_KINDS =
-            Set.of(RecordCase.ACCOUNTING, RecordCase.OUTPUT_MARKED);
+            Set.of(RecordCase.ACCOUNTING, RecordCase.OUTPUT_MARKED, RecordCase.OUTPUT_FOUND);
 
     private final NavigableMap<Long, StateRecord> recordsBySequence;
     private final Supplier<List<MetadataRecord>> listRetainingEnds;

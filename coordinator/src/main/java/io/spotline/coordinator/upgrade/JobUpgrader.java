@@ -31,10 +31,7 @@ public final class JobUpgrader {
     public Optional<JobUpgraded> planUpgrade(JobMetadata job) throws InterruptedException {
         JobSubmitted submission = job.getSubmission().getJobSubmitted();
         if (getProtocolVersion(submission) >= Releases.PROTOCOL_VERSION
-                || Stream.of(
-                                RecordCase.JOB_ENDED,
-                                RecordCase.COMMIT_DECIDED,
-                                RecordCase.OUTPUT_FOUND)
+                || Stream.of(RecordCase.JOB_ENDED, RecordCase.COMMIT_DECIDED)
                         .anyMatch(kind -> job.findRecord(kind).isPresent())) {
             return Optional.empty();
         }

@@ -15,9 +15,13 @@ enum RestartReason {
     COMMON_POOL_SIZE(
             2,
             "the common pool of parallel streams has a fixed size",
+            RestartReason::mayRunParallelStream),
+    LOOKUP_LISTS(
+            5,
+            "a parallel stream splits the values of a lookup alike on every worker",
             job ->
-                    job.code().refersTo("java/", "parallel.*|commonPool|getCommonPoolParallelism")
-                            || job.code().refersTo("java/util/stream/StreamSupport", ".*")),
+                    mayRunParallelStream(job)
+                            && job.code().refersTo("io/spotline/api/Lookup", "getAll")),
     TABLE_FORMATS(
             3,
             "the records of CSV and TSV files are corrected",
@@ -115,6 +119,11 @@ enum RestartReason {
     boolean appliesTo(EarlierJob job) {
         return JobUpgrader.getProtocolVersion(job.submission()) <= lastProtocolVersion
                 && isAffected.test(job);
+    }
+
+    private static boolean mayRunParallelStream(EarlierJob job) {
+        return job.code().refersTo("java/", "parallel.*|commonPool|getCommonPoolParallelism")
+                || job.code().refersTo("java/util/stream/StreamSupport", ".*");
     }
 
     /** The identity of a template stage does not show the commands of its branches. */

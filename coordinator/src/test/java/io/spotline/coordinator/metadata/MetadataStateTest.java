@@ -94,6 +94,21 @@ class MetadataStateTest {
         assertThat(upgradeJob(1, List.of("reason"))).isEqualTo(RECORD_OUTCOME_REJECTED);
     }
 
+    /** With that record, the cleanup spares the published parts. */
+    @Test
+    void keepsTheFoundOutputAtARestart() {
+        submitJob(1, "", "s3://b/out");
+        applyRecord(createRecord(1).setOutputFound(true));
+
+        upgradeJob(1, List.of("reason"));
+
+        assertThat(
+                        state.findJob(1)
+                                .orElseThrow()
+                                .findRecord(MetadataRecord.RecordCase.OUTPUT_FOUND))
+                .isPresent();
+    }
+
     @Test
     void keepsTimesOfAnAccountingThatOvertakesTheEnd() {
         submitJob(1, "a", "s3://b/out");

@@ -4,13 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.api.Command;
 import io.spotline.api.CsvOptions;
+import io.spotline.api.Lookup;
 import io.spotline.api.Pipeline;
+import io.spotline.coordinator.metadata.JobMetadata;
+import io.spotline.coordinator.metadata.StoreLayout;
+import io.spotline.coordinator.submission.JarRepository;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.CacheLookup;
 import io.spotline.protocol.message.InputSplit;
 import io.spotline.protocol.message.JobSubmitted;
+import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.RejectsOutput;
 import io.spotline.protocol.message.Resumption;
+import io.spotline.protocol.message.StateRecord;
+import io.spotline.storage.directory.DirectoryObjectStore;
+import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -23,6 +31,7 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +52,12 @@ class JobUpgraderTest {
 
     static final class ParallelSum {
         static final double SUM = DoubleStream.of(1).parallel().sum();
+    }
+
+    static final class ParallelLookupSum {
+        static double sumValues(Lookup<Long, Double> table) {
+            return table.getAll(1L).parallelStream().mapToDouble(Double::doubleValue).sum();
+        }
     }
 
     static final class CsvReader {
@@ -96,6 +111,7 @@ class JobUpgraderTest {
     @ParameterizedTest
     @CsvSource({
         "ParallelSum, 0, 3, COMMON_POOL_SIZE",
+        "ParallelLookupSum, 5, 6, LOOKUP_LISTS",
         "CsvReader, 3, 4, TABLE_FORMATS",
         "CommandUser, 3, 4, COMMAND_OUTPUT",
         "FileWriter, 3, 4, NAMED_FILES",
@@ -195,6 +211,30 @@ class JobUpgraderTest {
                                         .setUpgradedProtocolVersion(Releases.PROTOCOL_VERSION),
                                 code))
                 .isEmpty();
+    }
+
+    /** It publishes again if an operator deletes that output. */
+    @Test
+    void restartsARestoredJobWhoseOutputWasFound() throws InterruptedException {
+        StoreLayout layout = new StoreLayout(StorageUris.formatFileUri(directory));
+        JobSubmitted.Builder submission =
+                createSubmission(5).setResumption(Resumption.getDefaultInstance());
+        submission.getDefinitionBuilder().setJarUri(layout.getJarUri(0, "absent"));
+        JobMetadata job =
+                new JobMetadata(
+                        Stream.of(
+                                        MetadataRecord.newBuilder().setJobSubmitted(submission),
+                                        MetadataRecord.newBuilder().setOutputFound(true))
+                                .map(record -> StateRecord.newBuilder().setRecord(record).build())
+                                .toList());
+        JarRepository jars = new JarRepository(new DirectoryObjectStore(), layout, directory);
+
+        assertThat(
+                        new JobUpgrader(jars, layout)
+                                .planUpgrade(job)
+                                .orElseThrow()
+                                .getRestartReasonsList())
+                .contains(RestartReason.REUSED_STAGES.description);
     }
 
     private static JobSubmitted.Builder createSubmission(int planVersion) {

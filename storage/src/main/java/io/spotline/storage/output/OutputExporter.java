@@ -8,13 +8,11 @@ import io.spotline.storage.object.GlobPattern;
 import io.spotline.storage.object.IndexFiles;
 import io.spotline.storage.object.InputNames;
 import io.spotline.storage.object.ObjectInfo;
-import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreUnavailableException;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -150,7 +148,7 @@ public final class OutputExporter {
             store.abortUploads(prefix, uri -> paths.contains(uri.substring(prefix.length())));
             hasStartedMarkers = true;
             markers.writeMarker(OutputLayout.MANIFEST_NAME, manifestJson);
-            checkManifest(manifestJson);
+            checkManifest();
             markers.writeMarker(SUCCESS_MARKER_NAME, new byte[0]);
             checkClaim();
         } catch (OutputConflictException e) {
@@ -165,14 +163,16 @@ public final class OutputExporter {
         }
     }
 
-    private void checkManifest(byte[] manifestJson) throws IOException {
-        try {
-            if (!Arrays.equals(
-                    store.readBytes(prefix + OutputLayout.MANIFEST_NAME), manifestJson)) {
-                throw new OutputConflictException(prefix, "it has the manifest of another commit");
-            }
-        } catch (ObjectNotFoundException _) {
+    /** The client of another release can have written it without the fields that it lacks. */
+    private void checkManifest() throws IOException {
+        if (store.findObject(prefix + OutputLayout.MANIFEST_NAME).isEmpty()) {
             throw new OutputConflictException(prefix, "its manifest was deleted during the export");
+        }
+        if (OutputManifest.findManifest(store, prefix)
+                .filter(present -> present.commitId().equals(manifest.commitId()))
+                .filter(present -> present.files().equals(manifest.convertToPlainLayout().files()))
+                .isEmpty()) {
+            throw new OutputConflictException(prefix, "it has the manifest of another commit");
         }
     }
 

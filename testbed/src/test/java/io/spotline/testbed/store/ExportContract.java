@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.storage.input.Globs;
+import io.spotline.storage.manifest.JobTotals;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
@@ -35,6 +36,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -141,6 +143,31 @@ interface ExportContract extends AssembledFilesContract {
         new OutputReader(getStore()).downloadOutput(getBaseUri() + "plain", directory);
         assertThat(directory.resolve("counts/part-00001.tsv"))
                 .hasContent(StoreFixtures.formatPart(1, 1));
+    }
+
+    /** A client of 0.5.0 writes the manifest without the fields that it does not know. */
+    @Test
+    default void continuesTheExportOfAnEarlierRelease() throws IOException {
+        OutputCommit commit = writeAttempts(getStore(), getBaseUri() + "out", 1);
+        assumeTrue(StorageUris.isS3Uri(getBaseUri()));
+        ObjectStoreContract.finishJob(
+                getStore(),
+                new OutputCommit(
+                        commit.outputUri(),
+                        commit.jobId(),
+                        commit.outputs(),
+                        List.of(),
+                        new JobTotals(Map.of("rows", 3L), 0)));
+        new OutputExporter(
+                        getStore(),
+                        commit.outputUri(),
+                        OutputManifest.createManifest(commit, commit.outputUri()),
+                        getBaseUri() + "plain")
+                .exportFiles();
+        getStore().deleteObject(getBaseUri() + "plain/counts/part-00001.tsv");
+
+        assertThat(exportOutput("out", "plain").copiedFileCount()).isEqualTo(1);
+        assertThat(listPaths("plain")).contains("_SUCCESS", "counts/part-00001.tsv");
     }
 
     @Test
