@@ -24,7 +24,7 @@ and reads no `BASH_ENV`. The price is that `kill -- -$$` fails again, as in 0.3.
 Only the tracer, which waits for the child itself, gets the command's own.
 
 **ptrace is not transparent.** The kernel discards an ignored signal, such as SIGCHLD, unless the process is traced. It then shortens a blocking `write` and fails `epoll_wait` with `EINTR`.
-`IgnoredSignals` restarts or continues those calls. A short `splice`, `sendmsg` or `recvmsg` is not continued. See also [its faults](bugs/tracing-changes-writes-and-timeouts.md).
+`IgnoredSignals` restarts or continues those calls. See also [the other transfers](bugs/ignored-signal-shortens-transfers.md) and [its faults](bugs/tracing-changes-writes-and-timeouts.md).
 
 ## Rules that trade reuse against proof
 

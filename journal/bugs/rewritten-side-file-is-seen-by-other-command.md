@@ -6,5 +6,7 @@
 - Fix: Any write or truncation that inotify reports makes the copy damaged, for every command that has used it.
 - Options: A private copy costs gigabytes per command, and a read-only mount needs privileges.
 - Cost: A script that always rewrites a side file now fails its job, as it does without root. It must delete the file first.
-- Limit: A write through a mapping that is undone again, a `chmod` and a `touch` remain visible to concurrent commands.
-- Test: `SideFilesTest.discardsTheOutputOfACommandThatModifiesAFile`
+- `chmod` and `touch` were visible to concurrent commands too. The tracer now replaces the command's link by a copy before such a call (`PrivateCopies`), which costs one copy of that file per command.
+  Failing those commands was rejected, since `chmod +x tool` and `touch index` are common. Discarding the concurrent ones needs a retry, which a local run lacks.
+- Limit: A change through a descriptor that is open for reading, and a write through a mapping that is undone again, remain visible. A copy at each `O_RDWR` would cover the second, but SQLite opens a database that way only to read it.
+- Test: `SideFilesTest.discardsTheOutputOfACommandThatModifiesAFile`, `hidesAChangeOfTheModeOrTimeFromConcurrentCommands`

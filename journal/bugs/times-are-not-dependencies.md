@@ -22,3 +22,24 @@ Found by independent testers (models) of reuse and of the known issues. Fixed, e
   A script that uses the time made one more. So treating a read as a use ends the reuse of every command, and a count of start-up reads would differ by version, and be exceeded by any log line.
 - **Still open:** the clock; one entered directory that is compared with a file or with a directory elsewhere; a descriptor other than 0 that a shell opens for a program.
 - **Tests:** `noticesTheTimeOfAnOpenFile` and `noticesTheTimeOfADirectoryThatItEnters` were expected to fail, and pass. `noticesTheTimeOfTheOnlyDirectoryThatItExaminesAndEnters` is expected to fail.
+
+## A third attempt
+
+- **Inherited descriptors.** Each regular file that a program has open at its `execve` counts as read, not only descriptor 0.
+- **Archivers.** `gzip`, `tar`, `zip`, `cpio`, `rsync`, `7z` and `cp -p` have no exception for software. The loader and the C library open their own files with `O_CLOEXEC`, and `gzip` does not, which separates them.
+  The wrong guess was that this holds for all: glibc opens `gconv-modules.cache` without it, and examines `nsswitch.conf` by name, so those are listed. `tar` also missed the time of the directory that it was given.
+- **One entered directory** counts if a program gets its status by name without that of its parent, and the command reads data below it.
+  Exempt are the targets of `chdir`, which each new shell examines, directories with loaded software, into which Python writes bytecode, and those in which a shell expands a glob.
+- **Cost:** `test -d /data/ref && tool /data/ref/genome.fa` runs again once that directory gains an entry. One listing of `/proc/PID/fd` per executed program, except for shells and text filters.
+- **What remains cannot be observed.** A tracer that removes the vDSO from the auxiliary vector turns each read of the clock into a system call. Measured with one:
+
+  | Uses the value | Does not | System calls of each | Reads of the clock |
+  | --- | --- | --- | --- |
+  | `perl -e 'print $^T'` | `perl -e 'print $^F'` | 236, in the same order | 1 |
+  | `bash -c 'printf "%(%s)T" -2'` | `bash -c 'printf "%(%s)T" 12'` | 196, in the same order | 3 |
+  | `awk 'BEGIN{print srand()+srand()}'` | The same with `-` | 69, in the same order | 3 |
+
+  The reads at a program's start can reach its output, so no count separates them, and a sound rule would end the reuse of every shell script.
+  The same holds for a directory: a program that prints the time of the last of `lstat("/a")`, `lstat("/a/b")` makes the calls of one that resolves that path.
+  Returning a false time would change results, and a second run at another time proves nothing about the next night's date.
+- **Tests:** `CommandObserverTest.noticesAnotherChange`, `noticesTheTimeOfTheOnlyDirectoryThatItExaminesAndEnters`, `staysValidOnANewWorker`, `archiverDependsOnNoTimeOfItsOwnSoftware`

@@ -6,6 +6,7 @@ import io.spotline.api.InputFormat;
 import io.spotline.execution.environment.PackedEnvironment;
 import io.spotline.execution.external.Dependencies;
 import io.spotline.execution.operator.OperatorContext;
+import io.spotline.execution.sidefile.PrivateCopies;
 import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.execution.task.SideOutputCollector;
 import io.spotline.execution.task.TaskAbortException;
@@ -13,6 +14,7 @@ import io.spotline.execution.task.TaskContext;
 import io.spotline.execution.task.TaskEnvironment;
 import io.spotline.execution.trace.CommandObserver;
 import io.spotline.execution.trace.FaultLog;
+import io.spotline.execution.trace.TraceListeners;
 import io.spotline.format.source.SourceReader;
 import io.spotline.storage.object.StorageUris;
 import java.io.Closeable;
@@ -49,6 +51,7 @@ final class CommandDirectory implements Closeable {
     private final Path root;
     private final Path workingDirectory;
     private final SideFiles sideFiles;
+    private final @Nullable PrivateCopies privateCopies;
     private final @Nullable PackedEnvironment packedEnvironment;
     private final @Nullable CommandObserver observer;
     private volatile @Nullable OperatorContext context;
@@ -73,6 +76,7 @@ final class CommandDirectory implements Closeable {
         workingDirectory = Files.createDirectory(root.resolve("work"));
         sideFiles = SideFiles.getFiles(context, command);
         sideFiles.linkFiles(workingDirectory);
+        privateCopies = sideFiles.createPrivateCopies(workingDirectory);
         packedEnvironment = sideFiles.findEnvironment().orElse(null);
         TaskEnvironment environment = context.task().getEnvironment();
         observer =
@@ -177,7 +181,9 @@ final class CommandDirectory implements Closeable {
                         arguments,
                         variables,
                         observer,
-                        faultLog,
+                        new TraceListeners(
+                                faultLog,
+                                privateCopies == null ? null : privateCopies::isolateFile),
                         workingDirectory,
                         standardOutput,
                         errorLog,
@@ -233,6 +239,9 @@ final class CommandDirectory implements Closeable {
     /** The command reads the files itself, so only a check after its exit covers what it read. */
     void verifySideFiles() throws IOException {
         sideFiles.verifyFiles();
+        if (privateCopies != null) {
+            privateCopies.verifyFiles();
+        }
     }
 
     /** Returns a value that changes if the process creates, modifies or deletes an own file. */

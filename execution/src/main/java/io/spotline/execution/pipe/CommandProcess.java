@@ -8,7 +8,7 @@ import io.spotline.execution.process.ChildProcess;
 import io.spotline.execution.process.ProcessExit;
 import io.spotline.execution.task.ChecksummedFile;
 import io.spotline.execution.trace.CommandObserver;
-import io.spotline.execution.trace.FaultLog;
+import io.spotline.execution.trace.TraceListeners;
 import io.spotline.protocol.message.CommandUsage;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -88,7 +88,7 @@ final class CommandProcess implements Closeable {
             List<String> arguments,
             Map<String, String> environment,
             @Nullable CommandObserver observer,
-            @Nullable FaultLog faultLog,
+            @Nullable TraceListeners listeners,
             Path workingDirectory,
             @Nullable ChecksummedFile outputFile,
             ErrorLog errorLog,
@@ -113,8 +113,8 @@ final class CommandProcess implements Closeable {
                             Stream.concat(launcherArguments.stream(), arguments.stream()).toList(),
                             environment,
                             observer == null
-                                    ? CommandObserver.createSignalTracer(faultLog)
-                                    : observer.createTracer(faultLog));
+                                    ? CommandObserver.createSignalTracer(listeners)
+                                    : observer.createTracer(listeners));
         } catch (IOException exception) {
             throw new CommandFailedException(
                     "cannot start %.500s: %s".formatted(argumentText, exception.getMessage()));

@@ -6,6 +6,7 @@ import io.spotline.execution.environment.PackedEnvironment;
 import io.spotline.execution.operator.Operator;
 import io.spotline.execution.operator.OperatorContext;
 import io.spotline.execution.operator.StageReaders;
+import io.spotline.execution.sidefile.PrivateCopies;
 import io.spotline.execution.sidefile.SideFileCopy;
 import io.spotline.execution.task.TaskContext;
 import io.spotline.format.codec.Codecs;
@@ -126,6 +127,11 @@ public final class SideFiles {
                 copy.linkFiles(workingDirectory);
             }
         }
+    }
+
+    /** Returns null if the command has no side files. */
+    @Nullable PrivateCopies createPrivateCopies(Path workingDirectory) throws IOException {
+        return copies.isEmpty() ? null : new PrivateCopies(copies, workingDirectory);
     }
 
     Optional<PackedEnvironment> findEnvironment() {

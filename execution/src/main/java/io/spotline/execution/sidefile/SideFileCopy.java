@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ public final class SideFileCopy {
     /** Equal on all workers, and never older for an index than for its data file. */
     private static final FileTime MODIFICATION_TIME =
             FileTime.from(Instant.parse("2000-01-01T00:00:00Z"));
+
+    static final String WRITE_PROBLEM = "it has been written; delete it before writing that name";
 
     /** Opens the pinned object of {@code split} at {@code offset}. */
     @FunctionalInterface
@@ -57,6 +60,7 @@ public final class SideFileCopy {
     private final List<WriteWatch> watches = new ArrayList<>();
 
     private final long[] verifiedEventCounts;
+    private final Set<Object> fileKeys = ConcurrentHashMap.newKeySet();
     private volatile long contentDigest;
     private volatile @Nullable PackedEnvironment environment;
     private volatile boolean isDamaged;
@@ -187,6 +191,7 @@ public final class SideFileCopy {
         synchronized (watches) {
             for (int fileIndex = 0; fileIndex < set.getFileCount(); fileIndex++) {
                 resetAttributes(getFile(fileIndex));
+                fileKeys.add(Files.getAttribute(getFile(fileIndex), "fileKey"));
                 watches.add(WriteWatch.watchFile(getFile(fileIndex)));
                 hash.putString(set.getPath(fileIndex))
                         .putLong(set.getFile(fileIndex).getObjectLength());
@@ -250,12 +255,21 @@ public final class SideFileCopy {
                 } catch (IOException exception) {
                     isDamaged = true;
                     throw new IOException(
-                            "side file %s is damaged, by the disk or by a command that modifies it: %s"
-                                    .formatted(set.getPath(fileIndex), exception.getMessage()),
+                            describeDamage(set.getPath(fileIndex), exception.getMessage()),
                             exception);
                 }
             }
         }
+    }
+
+    static String describeDamage(String path, @Nullable String problem) {
+        return "side file %s is damaged, by the disk or by a command that modifies it: %s"
+                .formatted(path, problem);
+    }
+
+    /** Returns whether the sealed copy has the file with that {@code fileKey} attribute. */
+    boolean hasFileKey(Object key) {
+        return fileKeys.contains(key);
     }
 
     /** A write to a mapping has no event until it is unmapped, but sets the modification time. */
@@ -269,7 +283,7 @@ public final class SideFileCopy {
         }
         // Even if the bytes are the same again, a concurrent command can have read others.
         if (watches.get(fileIndex).isModified()) {
-            throw new IOException("it has been written; delete it before writing that name");
+            throw new IOException(WRITE_PROBLEM);
         }
         boolean hasNewTime = !attributes.lastModifiedTime().equals(MODIFICATION_TIME);
         if (hasNewTime || !attributes.permissions().equals(PERMISSIONS)) {

@@ -22,6 +22,7 @@ final class WriteWatch {
     private static final int IN_MODIFY = 0x2;
     private static final int IN_CLOSE_WRITE = 0x8;
     private static final int IN_Q_OVERFLOW = 0x4000;
+    private static final int IN_IGNORED = 0x8000;
     private static final int IN_NONBLOCK = 0x800;
     private static final int IN_CLOEXEC = 0x80000;
 
@@ -86,6 +87,9 @@ final class WriteWatch {
                     watch.eventCount++;
                     watch.isModified |=
                             (EVENTS.get(JAVA_INT, offset + Integer.BYTES) & IN_MODIFY) != 0;
+                    if ((EVENTS.get(JAVA_INT, offset + Integer.BYTES) & IN_IGNORED) != 0) {
+                        watch.releaseWatch();
+                    }
                 } else if ((EVENTS.get(JAVA_INT, offset + Integer.BYTES) & IN_Q_OVERFLOW) != 0) {
                     WATCHES_BY_DESCRIPTOR.values().forEach(other -> other.eventCount++);
                 }

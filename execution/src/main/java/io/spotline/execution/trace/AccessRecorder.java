@@ -157,11 +157,18 @@ final class AccessRecorder {
         return file;
     }
 
-    void recordStatus(int pid, Path path, boolean followsLink) throws IOException {
+    /**
+     * @param hasTime whether the result of the call has the modification time
+     */
+    void recordStatus(int pid, Path path, boolean followsLink, boolean hasTime) throws IOException {
         Path file = recordLookup(pid, path, followsLink);
         if (file != null) {
             FileStatus status = readStatus(file);
-            timeUses.addExamination(pid, file, status.isDirectory() && !isWorkerDirectory(file));
+            boolean isDataDirectory = status.isDirectory() && !isWorkerDirectory(file);
+            timeUses.addExamination(pid, file, isDataDirectory);
+            if (hasTime) {
+                timeUses.addFullStatus(pid, file, isDataDirectory);
+            }
             recordVersion(statusesByExaminedFile, file, status);
             if (status.isDirectory() || status.isSymbolicLink()) {
                 statusesByExaminedEntry.putIfAbsent(file, status);
@@ -171,6 +178,27 @@ final class AccessRecorder {
 
     void recordRead(int pid, Path path) throws IOException {
         recordContent(pid, resolvePath(pid, path, /* followsLink= */ true));
+    }
+
+    /** For a file that is opened for reading, without O_CLOEXEC. */
+    void recordInheritableRead(int pid, Path path) throws IOException {
+        Path file = resolvePath(pid, path, /* followsLink= */ true);
+        recordContent(pid, file);
+        if (file != null && statusesByReadFile.containsKey(file)) {
+            timeUses.addOpenFile(pid, file);
+        }
+    }
+
+    /** Call when {@code pid} has executed a program. */
+    void recordInheritedFiles(int pid) throws IOException {
+        timeUses.addInheritedFiles(pid);
+    }
+
+    void recordDirectoryChange(int pid, Path path) throws IOException {
+        Path directory = recordLookup(pid, path, /* followsLink= */ true);
+        if (directory != null) {
+            timeUses.addWorkingDirectory(directory);
+        }
     }
 
     /** Returns where this JVM can read the program, or null if its lookup fails. */

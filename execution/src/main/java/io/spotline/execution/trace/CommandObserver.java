@@ -42,13 +42,13 @@ public final class CommandObserver {
     }
 
     /** Returns the tracer of one process. */
-    public ProcessTracer createTracer(@Nullable FaultLog faultLog) {
-        return new Tracer(recorder, hasSandbox, faultLog, Tracer.IS_X86_64);
+    public ProcessTracer createTracer(@Nullable TraceListeners listeners) {
+        return new Tracer(recorder, hasSandbox, listeners, Tracer.IS_X86_64);
     }
 
     /** Returns a tracer that observes only signals, and detaches where it would obstruct. */
-    public static ProcessTracer createSignalTracer(@Nullable FaultLog faultLog) {
-        return new Tracer(null, /* hasSandbox= */ false, faultLog, Tracer.IS_X86_64);
+    public static ProcessTracer createSignalTracer(@Nullable TraceListeners listeners) {
+        return new Tracer(null, /* hasSandbox= */ false, listeners, Tracer.IS_X86_64);
     }
 
     /** Records that this JVM reads {@code file} on the command's behalf. */

@@ -42,6 +42,7 @@ final class ExternalSignals {
 
     private final Ptrace ptrace;
     private final Tracees tracees;
+    private final TracerRelease release;
     private final boolean observesSyscalls;
 
     /** The threads in rt_sigpending or rt_sigtimedwait. */
@@ -50,7 +51,9 @@ final class ExternalSignals {
     private final Set<Integer> signalfdProcessIds = new HashSet<>();
     private int lastSignal;
 
-    ExternalSignals(Ptrace ptrace, Tracees tracees, boolean observesSyscalls) {
+    ExternalSignals(
+            Ptrace ptrace, Tracees tracees, TracerRelease release, boolean observesSyscalls) {
+        this.release = release;
         this.ptrace = ptrace;
         this.tracees = tracees;
         this.observesSyscalls = observesSyscalls;
@@ -106,7 +109,9 @@ final class ExternalSignals {
         } else if (call.getNumber() == SYS_RT_SIGTIMEDWAIT && result > 0) {
             int signal = (int) result;
             ByteBuffer info = ptrace.findBytes(pid, call.getArgument(1), INFO_BYTES);
-            if (info == null ? !isExpected(signal) : isExternal(pid, info, SENDER_OFFSET)) {
+            if (info == null
+                    ? !isExpected(signal) && !release.canHaveSignalled(pid)
+                    : isExternal(pid, info, SENDER_OFFSET)) {
                 lastSignal = signal;
             }
         } else if (call.getNumber() == SYS_READ
@@ -124,7 +129,9 @@ final class ExternalSignals {
 
     /** SIGKILL, as from the OOM killer, causes no stop. */
     void handleDeath(int pid, int signal) {
-        if (signal == SIGKILL && !tracees.isKilledByCommand(pid)) {
+        if (signal == SIGKILL
+                && !tracees.isKilledByCommand(pid)
+                && !release.canHaveSignalled(pid)) {
             lastSignal = SIGKILL;
         }
         queryingPids.remove(pid);
@@ -176,6 +183,7 @@ final class ExternalSignals {
         }
         return !REQUESTED_CODES.contains(code)
                 && !tracees.isOwnSender(senderPid, pid, signal)
+                && !release.canHaveSent(senderPid, pid)
                 && !(tracees.hasExited(senderPid)
                         && (!observesSyscalls || tracees.hasSentSignal(signal)));
     }

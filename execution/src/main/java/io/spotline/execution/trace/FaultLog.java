@@ -1,5 +1,6 @@
 package io.spotline.execution.trace;
 
+import com.google.common.collect.Maps;
 import io.spotline.execution.external.FileStatus;
 import io.spotline.protocol.message.ControlFile;
 import java.io.IOException;
@@ -52,6 +53,10 @@ public final class FaultLog {
     private final Map<Path, FileStatus> firstStatusesByPath = new HashMap<>();
     private final Set<Path> writtenPaths = new HashSet<>();
     private final Set<Path> listedDirectories = new HashSet<>();
+
+    /** For the directory of each written path, whether it was writable before the first write. */
+    private final Map<Path, Boolean> isWritableByDirectory = new HashMap<>();
+
     private final SortedMap<String, Integer> countsByEvent = new TreeMap<>();
     private final SortedSet<String> suspiciousEvents = new TreeSet<>();
     private final Supplier<String> readErrorText;
@@ -88,6 +93,9 @@ public final class FaultLog {
                         Stream.of(describeEvents(baseline)).filter(text -> !text.isEmpty()),
                         streamChanges(baseline),
                         streamDeletions(baseline),
+                        baseline.writableDirectories.stream()
+                                .filter(path -> !isWritableByDirectory.getOrDefault(path, true))
+                                .map(path -> path + " is no longer writable"),
                         missingFiles
                                 .streamNamedPaths(errorText)
                                 .filter(path -> !baseline.lacksFile(path))
@@ -106,9 +114,10 @@ public final class FaultLog {
     public record Baseline(
             Map<String, Integer> countsByEvent,
             Map<Path, FileStatus> statusesByPath,
+            Set<Path> writableDirectories,
             String errorText,
             boolean usesServer) {
-        public static final Baseline EMPTY = new Baseline(Map.of(), Map.of(), "", false);
+        public static final Baseline EMPTY = new Baseline(Map.of(), Map.of(), Set.of(), "", false);
 
         boolean lacksFile(Path path) {
             FileStatus status = statusesByPath.get(path);
@@ -129,7 +138,12 @@ public final class FaultLog {
                             : status;
                 });
         return new Baseline(
-                new HashMap<>(countsByEvent), statuses, readErrorText.get(), usesServer);
+                new HashMap<>(countsByEvent),
+                statuses,
+                new TreeSet<>(
+                        Maps.filterValues(isWritableByDirectory, Boolean::booleanValue).keySet()),
+                readErrorText.get(),
+                usesServer);
     }
 
     /** Returns the largest files that the command has read, for workers without a baseline. */
@@ -279,6 +293,13 @@ public final class FaultLog {
         if (status != null) {
             synchronized (this) {
                 firstStatusesByPath.put(path, status);
+            }
+        }
+        Path directory = isWrite ? path.getParent() : null;
+        if (directory != null) {
+            boolean isWritable = Files.isWritable(directory);
+            synchronized (this) {
+                isWritableByDirectory.putIfAbsent(directory, isWritable);
             }
         }
     }

@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +19,14 @@ final class FaultObserver {
     private static final int SYS_WRITE = 1;
     private static final int SYS_WRITEV = 20;
     private static final int SYS_CONNECT = 42;
+    private static final int SYS_BIND = 49;
     private static final int SYS_FCNTL = 72;
     private static final int SYS_FLOCK = 73;
     private static final int SYS_EXIT_GROUP = 231;
     private static final int AF_UNIX = 1;
     private static final int AF_INET = 2;
     private static final int AF_INET6 = 10;
+    private static final int MAX_ADDRESS_BYTES = 128;
     private static final int DNS_PORT = 53;
     private static final int ENOENT = 2;
     private static final int EAGAIN = 11;
@@ -105,6 +109,11 @@ final class FaultObserver {
 
     private final Set<Integer> networkPids = new HashSet<>();
     private final Set<Delivery> deliveries = new HashSet<>();
+    private final Set<ByteBuffer> ownSocketAddresses = new HashSet<>();
+
+    /** By the parent of each process group that has failed, the threads that were running then. */
+    private final Map<Integer, List<Integer>> survivorsByParentId = new HashMap<>();
+
     private boolean hasExpiredTimer;
 
     FaultObserver(Ptrace ptrace, Tracees tracees, FaultLog log) {
@@ -128,6 +137,8 @@ final class FaultObserver {
             handleSentSignal(pid, sent);
         } else if (call.getNumber() == SYS_CONNECT) {
             handleConnection(pid, call);
+        } else if (call.getNumber() == SYS_BIND) {
+            ownSocketAddresses.add(readSocketAddress(pid, call));
         } else if (call.getNumber() == SYS_EXIT_GROUP
                 && MISSING_PROGRAM_STATUSES.contains(status)) {
             // Unlike a test with 'command -v', a failed start prints an error.
@@ -135,7 +146,23 @@ final class FaultObserver {
                     "one of its processes had status %d, as after a missing program (test for an optional one with 'command -v')"
                             .formatted(status),
                     reportingPids.contains(pid));
+        } else if (call.getNumber() == SYS_EXIT_GROUP && status != 0) {
+            ThreadStatus thread = new ThreadStatus(pid);
+            if (thread.getId("NSpgid") == tracees.getProcessId(pid)) {
+                survivorsByParentId.put(thread.getId("PPid"), tracees.listPids());
+            }
         }
+    }
+
+    /**
+     * A runner of jobs, such as {@code parallel --halt now}, gives each a process group. It polls,
+     * and ends the others once one has failed.
+     */
+    private boolean followsFailedJob(int pid, SentSignal sent) {
+        return !sent.isDescriptor()
+                && survivorsByParentId
+                        .getOrDefault(tracees.getProcessId(pid), List.of())
+                        .contains(-sent.target());
     }
 
     private void handlePath(int pid, Syscall syscall, Registers call) {
@@ -222,7 +249,7 @@ final class FaultObserver {
                 log.recordEvent(
                         "its command has sent signal %d, as after a timeout"
                                 .formatted(sent.signal()),
-                        hasExpiredTimer);
+                        hasExpiredTimer && !followsFailedJob(pid, sent));
             }
         }
     }
@@ -247,13 +274,22 @@ final class FaultObserver {
             Path path =
                     SyscallDecoder.readSocketPath(
                             ptrace, pid, call.getArgument(1), (int) call.getArgument(2));
-            return path != null
-                    && isExternal(path)
+            if (path == null) {
+                // The address is in the abstract namespace.
+                return !ownSocketAddresses.contains(readSocketAddress(pid, call));
+            }
+            return isExternal(path)
                     && !LIBRARY_SOCKET.matcher(path.toString()).matches()
                     && Files.exists(path);
         } catch (IOException _) {
             return true;
         }
+    }
+
+    private ByteBuffer readSocketAddress(int pid, Registers call) {
+        int byteCount = Math.clamp(call.getArgument(2), 1, MAX_ADDRESS_BYTES);
+        return Objects.requireNonNullElse(
+                ptrace.findBytes(pid, call.getArgument(1), byteCount), ByteBuffer.allocate(0));
     }
 
     /** Another task or job can hold the lock of a shared file. */

@@ -19,14 +19,7 @@ final class IgnoredSignals {
     static final int SYS_EPOLL_WAIT = 232;
     static final int SYS_EPOLL_PWAIT = 281;
 
-    private static final int SYS_WRITE = 1;
     private static final int SYS_CLOSE = 3;
-    private static final int SYS_WRITEV = 20;
-    private static final int SYS_SENDTO = 44;
-    private static final int SYS_RECVFROM = 45;
-    private static final int MSG_PEEK = 0x2;
-    private static final int MSG_WAITALL = 0x100;
-    private static final int IOVEC_BYTES = 16;
     private static final int TIMESPEC_BYTES = 16;
 
     /** Beyond the 128 bytes below the stack pointer that a function may use. */
@@ -45,11 +38,13 @@ final class IgnoredSignals {
     private record Wait(long timeoutArgument, long startNanos) {}
 
     private final Ptrace ptrace;
+    private final PartialTransfers transfers;
     private final Map<Integer, Continuation> continuationsByPid = new HashMap<>();
     private final Map<Integer, Wait> waitsByPid = new HashMap<>();
 
     IgnoredSignals(Ptrace ptrace) {
         this.ptrace = ptrace;
+        transfers = new PartialTransfers(ptrace);
     }
 
     /** A wait whose entry is not reported counts from its first interruption. */
@@ -69,7 +64,7 @@ final class IgnoredSignals {
                 call.getResult() > 0
                         && signal != Signals.SIGPIPE
                         && signal != Signals.SIGXFSZ
-                        && isCompleteTransfer(call);
+                        && transfers.isCompleteTransfer(pid, call);
         boolean isInterrupted =
                 call.getResult() == -Libc.EINTR
                         && call.getNumber() >= 0
@@ -121,40 +116,10 @@ final class IgnoredSignals {
         waitsByPid.remove(pid);
     }
 
-    /** Returns whether the call blocks until it has transferred all bytes. */
-    private static boolean isCompleteTransfer(Registers call) {
-        return switch (call.getNumber()) {
-            case SYS_WRITE, SYS_WRITEV, SYS_SENDTO -> true;
-            // A datagram can be shorter than the buffer, and its receiver asks for the address.
-            case SYS_RECVFROM ->
-                    (call.getArgument(3) & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL
-                            && call.getArgument(4) == 0;
-            default -> false;
-        };
-    }
-
-    /** Transfers the remainder of the first incomplete buffer, if there is one. */
     private void continueTransfer(int pid, Registers call) throws IOException {
-        boolean isVector = call.getNumber() == SYS_WRITEV;
-        long offset = call.getResult();
-        for (long index = 0; index < (isVector ? call.getArgument(2) : 1); index++) {
-            long address = call.getArgument(1);
-            long length = call.getArgument(2);
-            if (isVector) {
-                ByteBuffer vector =
-                        ptrace.readFully(pid, address + index * IOVEC_BYTES, IOVEC_BYTES);
-                address = vector.getLong();
-                length = vector.getLong();
-            }
-            if (offset < length) {
-                Registers remainder =
-                        call.withArgument(1, address + offset)
-                                .withArgument(2, length - offset)
-                                .withRestart(isVector ? SYS_WRITE : call.getNumber());
-                startContinuation(pid, call, remainder, length - offset);
-                return;
-            }
-            offset -= length;
+        PartialTransfers.Remainder remainder = transfers.findRemainder(pid, call);
+        if (remainder != null) {
+            startContinuation(pid, call, remainder.call(), remainder.byteCount());
         }
     }
 

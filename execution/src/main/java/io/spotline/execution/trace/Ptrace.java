@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Ptrace {
     // Indexes in struct user_regs_struct.
     static final int R10 = 7;
+    static final int R9 = 8;
     static final int R8 = 9;
     static final int RAX = 10;
     static final int RDX = 12;
@@ -166,6 +167,20 @@ final class Ptrace {
                             strings.allocateFrom(program.toString()).address(),
                             strings.allocateFrom("security.capability").address())
                     > 0;
+        }
+    }
+
+    /** Returns the protocol of a socket, such as "TCP", or "" for another descriptor. */
+    String readProtocolName(int pid, long descriptor) {
+        try (Arena strings = Arena.ofConfined()) {
+            int byteCount =
+                    Libc.GETXATTR.callFunction(
+                            strings.allocateFrom("/proc/" + pid + "/fd/" + (int) descriptor)
+                                    .address(),
+                            strings.allocateFrom("system.sockprotoname").address(),
+                            buffer.address(),
+                            MAX_READ_BYTES);
+            return byteCount > 0 ? buffer.getString(0) : "";
         }
     }
 

@@ -3,7 +3,7 @@ package io.spotline.execution.trace;
 /** The struct user_regs_struct of a stopped thread on x86-64. */
 final class Registers {
     private static final int[] ARGUMENT_INDEXES = {
-        Ptrace.RDI, Ptrace.RSI, Ptrace.RDX, Ptrace.R10, Ptrace.R8
+        Ptrace.RDI, Ptrace.RSI, Ptrace.RDX, Ptrace.R10, Ptrace.R8, Ptrace.R9
     };
 
     private static final int CODE_SEGMENT_INDEX = 17;

@@ -3,6 +3,7 @@ package io.spotline.execution.trace;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 
 /**
  * A system call of x86-64 at which a traced process stops.
@@ -17,6 +18,11 @@ record Syscall(Operation operation, int pathIndex, boolean hasDirectory) {
     /** mseal, which the dynamic loader may call. */
     static final int HARMLESS_NUMBER = 462;
 
+    private static final int O_WRONLY = 1;
+
+    /** O_ACCMODE, O_TRUNC and O_APPEND. */
+    private static final int WRITE_MODE_MASK = 0x603;
+
     enum Operation {
         OPEN,
         OPEN_WITH_STRUCTURE,
@@ -28,6 +34,7 @@ record Syscall(Operation operation, int pathIndex, boolean hasDirectory) {
         STATX,
         ACCESS,
         LOOK_UP,
+        CHANGE_DIRECTORY,
         READ_LINK,
         READ_ATTRIBUTES,
         LIST,
@@ -62,8 +69,9 @@ record Syscall(Operation operation, int pathIndex, boolean hasDirectory) {
         addPathCalls(Operation.STAT_WITH_FLAGS, List.of(), List.of(262));
         addPathCalls(Operation.STATX, List.of(), List.of(332));
         addPathCalls(Operation.ACCESS, List.of(21), List.of(269, 439));
-        // chdir and statfs
-        addPathCalls(Operation.LOOK_UP, List.of(80, 137), List.of());
+        addPathCalls(Operation.CHANGE_DIRECTORY, List.of(80), List.of());
+        // statfs
+        addPathCalls(Operation.LOOK_UP, List.of(137), List.of());
         addPathCalls(Operation.READ_LINK, List.of(89), List.of(267));
         // getxattr and listxattr
         addPathCalls(Operation.READ_ATTRIBUTES, List.of(191, 192, 194, 195), List.of(464, 465));
@@ -151,6 +159,15 @@ record Syscall(Operation operation, int pathIndex, boolean hasDirectory) {
 
     static Syscall getSyscall(int number) {
         return SYSCALLS_BY_NUMBER.getOrDefault(number, UNKNOWN);
+    }
+
+    /** Is also true for the open by which touch gets the descriptor whose times it sets. */
+    static boolean canChangeAttributes(int number, IntToLongFunction getArgument) {
+        Syscall syscall = getSyscall(number);
+        return syscall.operation == Operation.MODIFY
+                || (syscall.operation == Operation.OPEN
+                        && (getArgument.applyAsLong(syscall.pathIndex + 1) & WRITE_MODE_MASK)
+                                == O_WRONLY);
     }
 
     /** Returns the index of the second path of link and rename. */

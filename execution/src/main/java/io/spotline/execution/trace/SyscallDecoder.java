@@ -28,6 +28,7 @@ final class SyscallDecoder {
     private static final int O_TRUNC = 0x200;
     private static final int O_DIRECTORY = 0x10000;
     private static final int O_NOFOLLOW = 0x20000;
+    private static final int O_CLOEXEC = 0x80000;
     private static final int O_PATH = 0x200000;
     private static final int RESOLVE_IN_ROOT = 0x10;
     private static final int RENAME_EXCHANGE = 2;
@@ -61,6 +62,7 @@ final class SyscallDecoder {
         executionCount++;
         if (recorder.isProven()) {
             recordExecution(pid, Path.of("/proc/" + pid, "exe"));
+            recorder.recordInheritedFiles(pid);
         }
     }
 
@@ -152,13 +154,22 @@ final class SyscallDecoder {
                 return recorder.recordRemoval(pid, path);
             }
             case EXECUTE -> recordExecution(pid, path);
-            case STAT -> recorder.recordStatus(pid, path, /* followsLink= */ true);
-            case LSTAT -> recorder.recordStatus(pid, path, /* followsLink= */ false);
+            case STAT, LSTAT ->
+                    recorder.recordStatus(
+                            pid, path, syscall.operation() == Operation.STAT, /* hasTime= */ true);
+            case CHANGE_DIRECTORY -> recorder.recordDirectoryChange(pid, path);
             case STAT_WITH_FLAGS ->
                     recorder.recordStatus(
-                            pid, path, (secondNextArgument & AT_SYMLINK_NOFOLLOW) == 0);
+                            pid,
+                            path,
+                            (secondNextArgument & AT_SYMLINK_NOFOLLOW) == 0,
+                            /* hasTime= */ true);
             case STATX ->
-                    recorder.recordStatus(pid, path, (nextArgument & AT_SYMLINK_NOFOLLOW) == 0);
+                    recorder.recordStatus(
+                            pid,
+                            path,
+                            (nextArgument & AT_SYMLINK_NOFOLLOW) == 0,
+                            (secondNextArgument & STATX_MTIME) != 0);
             case ACCESS -> recorder.recordLookup(pid, path, true, DEPENDENCY_KIND_PERMISSIONS);
             case READ_ATTRIBUTES ->
                     recorder.recordLookup(pid, path, true, DEPENDENCY_KIND_EXTENDED_ATTRIBUTES);
@@ -196,7 +207,7 @@ final class SyscallDecoder {
         boolean creates = (flags & O_CREAT) != 0;
         boolean truncates = (flags & O_TRUNC) != 0;
         if ((flags & (O_PATH | O_DIRECTORY)) != 0) {
-            recorder.recordStatus(pid, path, (flags & O_NOFOLLOW) == 0);
+            recorder.recordStatus(pid, path, (flags & O_NOFOLLOW) == 0, /* hasTime= */ false);
             recorder.recordLookup(
                     pid, path, (flags & O_NOFOLLOW) == 0, DEPENDENCY_KIND_PERMISSIONS);
             return null;
@@ -213,7 +224,11 @@ final class SyscallDecoder {
         if (creates) {
             return recorder.recordReadOrCreation(pid, path);
         }
-        recorder.recordRead(pid, path);
+        if ((flags & O_CLOEXEC) == 0) {
+            recorder.recordInheritableRead(pid, path);
+        } else {
+            recorder.recordRead(pid, path);
+        }
         return null;
     }
 

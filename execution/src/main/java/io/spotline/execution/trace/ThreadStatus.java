@@ -84,6 +84,13 @@ final class ThreadStatus {
                 || (IGNORED_BY_DEFAULT.contains(signal) && !isHandling(signal));
     }
 
+    /** SIGCHLD does not count. */
+    boolean hasPendingSignal() {
+        return Stream.of("SigPnd", "ShdPnd")
+                .mapToLong(name -> Long.parseUnsignedLong(findField(text, name), 16))
+                .anyMatch(mask -> (mask & ~(1L << (Signals.SIGCHLD - 1))) != 0);
+    }
+
     private boolean hasSignal(String name, int signal) {
         return (Long.parseUnsignedLong(findField(text, name), 16) >>> (signal - 1) & 1) != 0;
     }

@@ -6,6 +6,7 @@ import io.spotline.execution.external.FileStatus;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -16,12 +17,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the files whose modification time a command can have used: those whose status a program
  * gets by name, and those that it reads, unless it is known to ignore the status of a descriptor.
  * Installed software is excepted, because shells and interpreters examine all that they load, and
- * new workers install it at other times.
+ * new workers install it at other times. An archiver has no such exception.
  */
 final class TimeUses {
     private static final Pattern SOFTWARE_PATH =
@@ -51,6 +53,22 @@ final class TimeUses {
     /** These copy the time of an open file into their output, unless they decompress it. */
     private static final Set<String> COMPRESSOR_NAMES = Set.of("gzip", "pigz");
 
+    /** These copy or compare the time of each file and directory that they are given. */
+    private static final Pattern ARCHIVER_NAME =
+            Pattern.compile("gzip|pigz|(bsd|g)?tar|zip|cpio|rsync|7z[arz]?");
+
+    /** With one of these options, cp is an archiver. Arguments are separated by NUL. */
+    private static final Pattern COPY_TIME_OPTION =
+            Pattern.compile("\0(-[a-zA-Z]*[apu]|--(ar|pr|u))");
+
+    /** The C library examines or opens these in any program. */
+    private static final Pattern LIBRARY_CONFIGURATION_PATH =
+            Pattern.compile(
+                    "/etc/(nsswitch\\.conf|resolv\\.conf|localtime)|/usr/share/zoneinfo/.*|.*/gconv-modules.*");
+
+    /** These examine a directory before they expand a glob in it. */
+    private static final Pattern SHELL_NAME = Pattern.compile("(ba|da)?sh");
+
     private static final Pattern COMPRESSED_PATH = Pattern.compile(".*\\.[bt]?gz", Pattern.DOTALL);
 
     /** Other programs read the clock without a system call, and most only for their logs. */
@@ -59,12 +77,19 @@ final class TimeUses {
     /** The accesses of a process since it has executed its program. */
     private static final class Program {
         final String name;
+        final boolean isArchiver;
         final Set<Path> examinedFiles = new HashSet<>();
         final Set<Path> loadedFiles = new HashSet<>();
         final Map<Path, Set<Path>> examinedDirectoriesByParent = new HashMap<>();
 
-        Program(String name) {
+        Program(int threadId, String name) {
             this.name = name;
+            isArchiver =
+                    name.equals("cp")
+                            ? COPY_TIME_OPTION
+                                    .matcher(ThreadStatus.readFile(threadId, "cmdline"))
+                                    .find()
+                            : ARCHIVER_NAME.matcher(name).matches();
         }
 
         void addTimedFiles(Set<Path> files) {
@@ -89,6 +114,17 @@ final class TimeUses {
     /** The ancestors of the software that has been loaded. */
     private final Set<Path> softwareDirectories = new HashSet<>();
 
+    /** The ancestors of the other files that have been read. */
+    private final Set<Path> dataDirectories = new HashSet<>();
+
+    /** The targets of chdir, and their ancestors. Shells and interpreters examine them. */
+    private final Set<Path> workingDirectories = new HashSet<>();
+
+    /** Those that a program has examined without their parents, and so not to resolve a path. */
+    private final Set<Path> namedDirectories = new HashSet<>();
+
+    private final Set<Path> shellDirectories = new HashSet<>();
+    private final Set<Path> archivedPaths = new HashSet<>();
     private boolean hasUsedClock;
 
     private static boolean isSoftware(Path path) {
@@ -121,13 +157,69 @@ final class TimeUses {
         }
     }
 
+    /** Call after {@link #addExamination} if the program gets the time of {@code file} by name. */
+    void addFullStatus(int threadId, Path file, boolean isDataDirectory) throws IOException {
+        Program program = getProgram(threadId);
+        addArchivedPath(program, file);
+        if (isDataDirectory
+                && file.getNameCount() > 1
+                && program.examinedFiles.contains(file)
+                && !program.examinedFiles.contains(file.getParent())
+                && !TIME_INDEPENDENT_NAMES.contains(program.name)) {
+            (SHELL_NAME.matcher(program.name).matches() ? shellDirectories : namedDirectories)
+                    .add(file);
+        }
+    }
+
+    /** For a file that is opened without O_CLOEXEC, and so not by the loader or the C library. */
+    void addOpenFile(int threadId, Path file) throws IOException {
+        addArchivedPath(getProgram(threadId), file);
+    }
+
+    private void addArchivedPath(Program program, Path path) {
+        if (program.isArchiver
+                && !isDecompressed(program, path)
+                && !LIBRARY_CONFIGURATION_PATH.matcher(path.toString()).matches()) {
+            archivedPaths.add(path);
+        }
+    }
+
+    private static boolean isDecompressed(Program program, Path file) {
+        return COMPRESSOR_NAMES.contains(program.name)
+                && COMPRESSED_PATH.matcher(file.toString()).matches();
+    }
+
+    /** Call when the thread has executed a program. */
+    void addInheritedFiles(int threadId) throws IOException {
+        Program program = getProgram(threadId);
+        if (TIME_INDEPENDENT_NAMES.contains(program.name)
+                || CONTENT_READER_NAME.matcher(program.name).matches()) {
+            return;
+        }
+        try (DirectoryStream<Path> links =
+                Files.newDirectoryStream(Path.of("/proc/" + threadId, "fd"))) {
+            for (Path link : links) {
+                if (Files.isRegularFile(link)) {
+                    Path file = Files.readSymbolicLink(link);
+                    addInput(program, file);
+                    addArchivedPath(program, file);
+                }
+            }
+        }
+    }
+
     void addRead(int threadId, Path file) throws IOException {
         Program program = getProgram(threadId);
         if (isSoftware(file)
                 || (INTERPRETER_NAME.matcher(program.name).matches() && hasShebang(file))) {
             program.loadedFiles.add(file);
-            addSoftwareDirectories(file);
-        } else if (TIME_INDEPENDENT_NAMES.contains(program.name)) {
+            addWithAncestors(softwareDirectories, file.getParent());
+            return;
+        }
+        if (Files.isRegularFile(file)) {
+            addWithAncestors(dataDirectories, file.getParent());
+        }
+        if (TIME_INDEPENDENT_NAMES.contains(program.name)) {
             program.loadedFiles.add(file);
         } else {
             addInput(program, file);
@@ -136,10 +228,7 @@ final class TimeUses {
 
     /** Nearly every program gets the status of a descriptor, so that call shows no use of it. */
     private static void addInput(Program program, Path file) {
-        boolean isDecompressed =
-                COMPRESSOR_NAMES.contains(program.name)
-                        && COMPRESSED_PATH.matcher(file.toString()).matches();
-        if (!isDecompressed
+        if (!isDecompressed(program, file)
                 && !isSoftware(file)
                 && !CONTENT_READER_NAME.matcher(program.name).matches()
                 && Files.isRegularFile(file)) {
@@ -147,11 +236,14 @@ final class TimeUses {
         }
     }
 
-    private void addSoftwareDirectories(Path file) {
-        Path directory = file.getParent();
-        while (directory != null && softwareDirectories.add(directory)) {
+    private static void addWithAncestors(Set<Path> directories, @Nullable Path directory) {
+        while (directory != null && directories.add(directory)) {
             directory = directory.getParent();
         }
+    }
+
+    void addWorkingDirectory(Path directory) {
+        addWithAncestors(workingDirectories, directory);
     }
 
     /** {@code file} is a program, or the link by which it is started. */
@@ -199,17 +291,35 @@ final class TimeUses {
                 .forEach(program -> program.addComparedDirectories(comparedPaths));
         // An interpreter examines and lists each directory in which it looks for modules.
         comparedPaths.removeAll(listedDirectories);
-        return paths.stream()
+        return statusesByPath.entrySet().stream()
                 .filter(
-                        path -> {
-                            FileStatus status = statusesByPath.get(path);
-                            return status != null
+                        entry -> {
+                            Path path = entry.getKey();
+                            FileStatus status = entry.getValue();
+                            // The loader of an archiver examines the directories of its search.
+                            if (archivedPaths.contains(path)
+                                    && (!status.isDirectory()
+                                            || listedDirectories.contains(path))) {
+                                return true;
+                            }
+                            return paths.contains(path)
                                     && (status.isRegularFile() || !isSoftware(path))
                                     && (!status.isDirectory()
                                             || comparedPaths.contains(path)
+                                            || isNamedDataDirectory(path)
                                             || isTimed(path, isOnlyPassed));
                         })
+                .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private boolean isNamedDataDirectory(Path directory) {
+        return (namedDirectories.contains(directory)
+                        || (shellDirectories.contains(directory)
+                                && !listedDirectories.contains(directory)))
+                && dataDirectories.contains(directory)
+                && !softwareDirectories.contains(directory)
+                && !workingDirectories.contains(directory);
     }
 
     /** A command can choose among the entries of a listing by their times, and then enter one. */
@@ -227,13 +337,9 @@ final class TimeUses {
             program =
                     programsByProcessId.computeIfAbsent(
                             Integer.parseInt(findField(status, "Tgid")),
-                            _ -> new Program(findField(status, "Name")));
+                            _ -> new Program(threadId, findField(status, "Name")));
             programsByThreadId.put(threadId, program);
             hasUsedClock |= program.name.equals(CLOCK_PROGRAM_NAME);
-            Path input = directory.resolve("fd/0");
-            if (!TIME_INDEPENDENT_NAMES.contains(program.name) && Files.isRegularFile(input)) {
-                addInput(program, Files.readSymbolicLink(input));
-            }
         }
         return program;
     }

@@ -2,9 +2,11 @@ package io.spotline.execution.trace;
 
 import io.spotline.execution.process.ProcessTracer;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,20 +33,21 @@ final class Tracer implements ProcessTracer {
     private final @Nullable SyscallDecoder decoder;
     private final @Nullable FaultLog faultLog;
     private final @Nullable FaultObserver faults;
+    private final @Nullable Consumer<Path> prepareChange;
     private boolean hasFilter;
     private boolean hasDeliveredSignal;
 
     /**
      * @param recorder null for a process that must not get the filter
-     * @param faultLog null unless a failure can exclude a branch
      * @param observesSyscalls false on a processor whose registers are not known here
      */
     Tracer(
             @Nullable AccessRecorder recorder,
             boolean hasSandbox,
-            @Nullable FaultLog faultLog,
+            @Nullable TraceListeners listeners,
             boolean observesSyscalls) {
-        this.faultLog = faultLog;
+        faultLog = listeners == null ? null : listeners.faultLog();
+        prepareChange = listeners == null ? null : listeners.prepareChange();
         faults =
                 faultLog == null || !observesSyscalls
                         ? null
@@ -52,7 +55,7 @@ final class Tracer implements ProcessTracer {
         this.recorder = recorder;
         this.observesSyscalls = observesSyscalls;
         decoder = recorder == null ? null : new SyscallDecoder(ptrace, recorder, hasSandbox);
-        externalSignals = new ExternalSignals(ptrace, tracees, observesSyscalls);
+        externalSignals = new ExternalSignals(ptrace, tracees, release, observesSyscalls);
     }
 
     @Override
@@ -92,12 +95,12 @@ final class Tracer implements ProcessTracer {
         int event = waitStatus >> 16;
         int stopSignal = waitStatus >> 8 & 0xff;
         int signal = event == 0 && stopSignal != Ptrace.SYSCALL_STOP_SIGNAL ? stopSignal : 0;
-        // A continued call must first get its arguments back.
-        if (release.hasStarted() && !ignoredSignals.isContinuing(pid)) {
-            release.detachThread(pid, signal);
+        tracees.addThread(pid);
+        release.observeExits();
+        if (mustDetach(pid)) {
+            detachThread(pid, signal);
             return;
         }
-        tracees.addThread(pid);
         if (event == EVENT_STOP && stopSignal != Signals.SIGTRAP) {
             ptrace.listenToProcess(pid);
             return;
@@ -118,15 +121,30 @@ final class Tracer implements ProcessTracer {
                 markUnproven("a system call of its command could not be observed", exception);
             }
         }
-        if (release.hasStarted() && !ignoredSignals.isContinuing(pid)) {
-            release.detachThread(pid, signal);
-            if (faultLog != null) {
-                faultLog.recordFault("its command could not be observed to its end");
-            }
-            notifyAll();
+        if (!release.isWaiting(pid)) {
+            continueThread(pid, signal);
+        }
+    }
+
+    /** A continued call must first get its arguments back. */
+    private boolean mustDetach(int pid) {
+        return release.isReleased(pid) && !ignoredSignals.isContinuing(pid);
+    }
+
+    private void continueThread(int pid, int signal) {
+        if (mustDetach(pid)) {
+            detachThread(pid, signal);
         } else {
             resumeThread(pid, signal);
         }
+    }
+
+    private void detachThread(int pid, int signal) {
+        ptrace.detachProcess(pid, signal);
+        if (faultLog != null) {
+            faultLog.recordFault("its command could not be observed to its end");
+        }
+        handleExit(pid, 0);
     }
 
     private void resumeThread(int pid, int signal) {
@@ -149,7 +167,7 @@ final class Tracer implements ProcessTracer {
 
     private void handleSignal(int pid, int signal) throws IOException {
         hasDeliveredSignal |= signal != Signals.SIGCHLD;
-        if (release.hasStarted()) {
+        if (release.isReleased(pid)) {
             ignoredSignals.cancelContinuation(pid);
             return;
         }
@@ -167,7 +185,7 @@ final class Tracer implements ProcessTracer {
         if (call.isEntry() && (!hasFilter || !ptrace.readSyscallInfo(pid).isExit())) {
             if (!hasFilter) {
                 handleEntry(pid, call);
-                release.startIfNeeded(pid, call);
+                release.releaseIfNeeded(pid, call);
             }
             return;
         }
@@ -191,6 +209,10 @@ final class Tracer implements ProcessTracer {
         Syscall.Operation operation = Syscall.getSyscall((int) info.numberOrResult()).operation();
         if (info.architecture() == SeccompFilter.AUDIT_ARCH_X86_64
                 && (faults != null
+                        || (prepareChange != null
+                                && Syscall.canChangeAttributes(
+                                        (int) info.numberOrResult(),
+                                        index -> info.arguments()[index]))
                         || operation == Syscall.Operation.CONTROL
                         || operation == Syscall.Operation.READ_SIGNAL)) {
             handleEntry(pid, new Registers(ptrace.readRegisters(pid)));
@@ -213,6 +235,18 @@ final class Tracer implements ProcessTracer {
         tracees.handleEntry(pid, call);
         externalSignals.handleEntry(pid, call);
         ignoredSignals.handleEntry(pid, call);
+        if (prepareChange != null
+                && Syscall.canChangeAttributes(call.getNumber(), call::getArgument)) {
+            try {
+                PathArgument argument = PathArgument.readArgument(ptrace, pid, call);
+                // An open descriptor keeps its file.
+                if (!argument.name().isEmpty()) {
+                    prepareChange.accept(argument.path());
+                }
+            } catch (IOException _) {
+                // The argument names no side file.
+            }
+        }
         if (faults != null) {
             faults.handleEntry(pid, call);
         }
@@ -240,7 +274,7 @@ final class Tracer implements ProcessTracer {
     @Override
     public synchronized int findExternalSignal() throws InterruptedException {
         long deadlineNanos = System.nanoTime() + DEATH_TIMEOUT.toNanos();
-        while (externalSignals.getLastSignal() == 0 && !release.hasStarted() && hasDyingThread()) {
+        while (externalSignals.getLastSignal() == 0 && hasDyingThread()) {
             long remainingMillis = Duration.ofNanos(deadlineNanos - System.nanoTime()).toMillis();
             if (remainingMillis <= 0) {
                 return Signals.SIGKILL;
@@ -252,6 +286,7 @@ final class Tracer implements ProcessTracer {
 
     private boolean hasDyingThread() {
         return tracees.listPids().stream()
+                .filter(pid -> !release.wasReleased(pid))
                 .anyMatch(pid -> ThreadStatus.hasFlag(pid, ThreadStatus.PF_SIGNALED));
     }
 
@@ -268,16 +303,13 @@ final class Tracer implements ProcessTracer {
 
     @Override
     public synchronized void handleExit(int pid, int waitStatus) {
-        if (release.hasStarted()) {
-            release.removeThread(pid);
-            return;
-        }
         externalSignals.handleDeath(pid, waitStatus & SIGNAL_MASK);
         if (faults != null) {
             faults.handleDeath(pid, waitStatus & SIGNAL_MASK);
         }
         tracees.removeThread(pid);
         endProgram(pid);
+        release.removeThread(pid).forEach(requesterPid -> continueThread(requesterPid, 0));
         notifyAll();
     }
 

@@ -1,19 +1,30 @@
 package io.spotline.execution.trace;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * Detaches from a command without a filter before it does what a tracee cannot: using ptrace, as a
- * debugger or a leak sanitizer does, or gaining privileges under a tracer without CAP_SYS_PTRACE.
+ * Detaches from a process without a filter before it does what a tracee cannot: getting another
+ * tracer, such as a debugger or a leak sanitizer, or gaining privileges under a tracer without
+ * CAP_SYS_PTRACE. The command's other processes stay traced, and so does the debugger.
  */
 final class TracerRelease {
     private static final int SYS_CLONE = 56;
     private static final int SYS_PTRACE = 101;
+    private static final int PTRACE_TRACEME = 0;
+    private static final int PTRACE_ATTACH = 16;
+    private static final int PTRACE_SEIZE = 0x4206;
     private static final int CLONE_UNTRACED = 0x800000;
     private static final int SET_ID_BITS = 06000;
     private static final int CAP_SYS_PTRACE = 19;
@@ -21,64 +32,134 @@ final class TracerRelease {
     private final Ptrace ptrace;
     private final Tracees tracees;
 
-    /** The threads that must be detached before {@link #requesterPid} continues. */
-    private final Set<Integer> awaitedPids = new HashSet<>();
+    /** A handle tells a released process from a later one with its id. */
+    private final Map<Integer, ProcessHandle> releasedProcessesById = new HashMap<>();
 
-    private int requesterPid;
-    private boolean hasStarted;
+    private final Set<ProcessHandle> runningProcesses = new HashSet<>();
+
+    /**
+     * The processes that had a signal to take when the last running one was found to have exited.
+     */
+    private final Set<Integer> signalledProcessIds = new HashSet<>();
+
+    /** The threads that must be detached before each requesting thread continues. */
+    private final SetMultimap<Integer, Integer> awaitedPidsByRequester = HashMultimap.create();
 
     TracerRelease(Ptrace ptrace, Tracees tracees) {
         this.ptrace = ptrace;
         this.tracees = tracees;
     }
 
-    /** If so, each thread must be given to {@link #detachThread} at its next stop. */
-    boolean hasStarted() {
-        return hasStarted;
+    /** If so, the thread must be detached at its next stop. */
+    boolean isReleased(int pid) {
+        ProcessHandle process = releasedProcessesById.get(tracees.getProcessId(pid));
+        return process != null && process.isAlive();
     }
 
-    /** Call at the entry of a system call. */
-    void startIfNeeded(int pid, Registers call) {
+    /** The exit of such a thread need not be reported. */
+    boolean wasReleased(int pid) {
+        return releasedProcessesById.containsKey(tracees.getProcessId(pid));
+    }
+
+    /** Returns whether a released process, or one of its descendants, can have sent a signal. */
+    boolean canHaveSent(int senderPid, int receiverPid) {
+        if (releasedProcessesById.isEmpty()) {
+            return false;
+        }
+        Optional<ProcessHandle> sender = ProcessHandle.of(senderPid);
+        if (sender.isEmpty()) {
+            return releasedProcessesById.containsKey(senderPid) || canHaveSignalled(receiverPid);
+        }
+        return Stream.iterate(sender, Optional::isPresent, child -> child.get().parent())
+                .map(Optional::get)
+                .anyMatch(releasedProcessesById::containsValue);
+    }
+
+    /** For a signal to {@code pid} whose sender is unknown, such as SIGKILL. */
+    boolean canHaveSignalled(int pid) {
+        return !runningProcesses.isEmpty()
+                || signalledProcessIds.contains(tracees.getProcessId(pid));
+    }
+
+    /** Call at each stop. A released process can exit before its signal is reported. */
+    void observeExits() {
+        if (runningProcesses.removeIf(process -> !process.isAlive())
+                && runningProcesses.isEmpty()) {
+            tracees.listPids().stream()
+                    .filter(this::hasUnreportedSignal)
+                    .forEach(pid -> signalledProcessIds.add(tracees.getProcessId(pid)));
+        }
+    }
+
+    private boolean hasUnreportedSignal(int pid) {
+        if (new ThreadStatus(pid).hasPendingSignal()
+                || ThreadStatus.hasFlag(pid, ThreadStatus.PF_SIGNALED)) {
+            return true;
+        }
+        ByteBuffer info = ptrace.readSignalInfo(pid);
+        return info != null
+                && info.getInt(0) != Signals.SIGTRAP
+                && info.getInt(0) != Signals.SIGCHLD;
+    }
+
+    /**
+     * Call at the entry of a system call. If the thread then {@link #isWaiting}, it must stay
+     * stopped until {@link #removeThread} returns it.
+     */
+    void releaseIfNeeded(int pid, Registers call) {
+        long request = call.getNumber() == SYS_PTRACE ? call.getArgument(0) : -1;
+        int target = (int) call.getArgument(1);
         Set<Integer> processIds = new HashSet<>();
-        if (call.getNumber() == SYS_PTRACE) {
-            int target = (int) call.getArgument(1);
-            if (target > 0) {
+        if ((request == PTRACE_ATTACH || request == PTRACE_SEIZE) && target > 0) {
+            // In a nested PID namespace, the target has another id than here.
+            processIds.addAll(tracees.findReceivers(pid, new SentSignal(0, target, false)));
+            // A target that is just forked is not among the tracees yet.
+            if (processIds.isEmpty() && ptrace.interruptProcess(target) == 0) {
+                tracees.addThread(target);
                 processIds.add(tracees.getProcessId(target));
-                // In a nested PID namespace, the target has another id than here.
-                processIds.addAll(tracees.findReceivers(pid, new SentSignal(0, target, false)));
             }
         } else if (call.getNumber() == SYS_CLONE && (call.getArgument(0) & CLONE_UNTRACED) != 0) {
             processIds.add(tracees.getProcessId(pid));
-        } else if (!wouldLosePrivileges(pid, call)) {
+        } else {
+            if (request == PTRACE_TRACEME || wouldLosePrivileges(pid, call)) {
+                releaseProcess(tracees.getProcessId(pid));
+            }
             return;
         }
-        hasStarted = true;
-        requesterPid = pid;
-        // A target that is just forked is not among the tracees yet.
-        for (int otherPid : Sets.union(Set.copyOf(tracees.listPids()), processIds)) {
+        processIds.forEach(this::releaseProcess);
+        for (int otherPid : tracees.listPids()) {
             if (otherPid != pid
                     && processIds.contains(tracees.getProcessId(otherPid))
+                    && !isWaiting(otherPid)
                     && !ThreadStatus.hasFlag(otherPid, ThreadStatus.PF_EXITING)
                     && ptrace.interruptProcess(otherPid) == 0) {
-                awaitedPids.add(otherPid);
+                awaitedPidsByRequester.put(pid, otherPid);
             }
         }
     }
 
-    /** Delivers {@code signal} unless it is 0. */
-    void detachThread(int pid, int signal) {
-        if (pid != requesterPid) {
-            ptrace.detachProcess(pid, signal);
-        }
-        removeThread(pid);
+    private void releaseProcess(int processId) {
+        ProcessHandle.of(processId)
+                .ifPresent(
+                        process -> {
+                            releasedProcessesById.put(processId, process);
+                            runningProcesses.add(process);
+                        });
     }
 
-    void removeThread(int pid) {
-        awaitedPids.remove(pid);
-        if (awaitedPids.isEmpty() && requesterPid != 0) {
-            ptrace.detachProcess(requesterPid, 0);
-            requesterPid = 0;
-        }
+    boolean isWaiting(int pid) {
+        return awaitedPidsByRequester.containsKey(pid);
+    }
+
+    /** Call for a thread that is detached or has exited. Returns those that no longer wait. */
+    List<Integer> removeThread(int pid) {
+        awaitedPidsByRequester.removeAll(pid);
+        return List.copyOf(awaitedPidsByRequester.keySet()).stream()
+                .filter(
+                        requesterPid ->
+                                awaitedPidsByRequester.remove(requesterPid, pid)
+                                        && !isWaiting(requesterPid))
+                .toList();
     }
 
     private boolean wouldLosePrivileges(int pid, Registers call) {

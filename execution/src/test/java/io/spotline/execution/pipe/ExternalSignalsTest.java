@@ -166,13 +166,55 @@ class ExternalSignalsTest {
     }
 
     @Test
-    @ExpectedToFail("A process has only one tracer, so the worker detaches for a debugger.")
     void rejectsOutputAfterTheCommandHasUsedPtrace() throws Exception {
         Command command =
                 createCommand(
                         "perl -e 'syscall(101, 2, 0, 0, 0)'; tool handler", "os.kill(pid, 15)");
 
         checkRejection(createPipeJob(command.withoutTracing()), 15);
+    }
+
+    /** The child of perl asks for PTRACE_TRACEME, and is blocked or has exited at the signal. */
+    @ParameterizedTest
+    @CsvSource({"9, exit", "15, exit", "15, sleep 60"})
+    void rejectsOutputBesideAProcessThatHasAnotherTracer(int signal, String statement)
+            throws Exception {
+        Command command =
+                createCommand(
+                        "read pid < <(perl -e '$| = 1; if (fork) { wait } else { syscall(101, 0, 0, 0, 0); print \"$$\\n\"; %s }'); %s; tool handler | sort; kill -9 $pid; true"
+                                .formatted(
+                                        statement, statement.equals("exit") ? "wait $!" : "true"),
+                        "os.kill(pid, %d); time.sleep(60)".formatted(signal));
+
+        checkRejection(createPipeJob(command.withoutTracing()), signal);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9, 15})
+    void acceptsASignalFromAProcessThatHasAnotherTracer(int signal) throws Exception {
+        Command command =
+                createCommand(
+                        "sleep 60 & perl -e 'syscall(101, 0, 0, 0, 0); kill %d, shift' $!; wait; true"
+                                .formatted(signal),
+                        "pass");
+
+        assertThat(
+                        TestJobs.runJob(
+                                        createPipeJob(command.withoutTracing()),
+                                        TestJobs.LARGE_BUDGET)
+                                .getLines("lines"))
+                .containsExactly("0");
+    }
+
+    @Test
+    @ExpectedToFail("A process has only one tracer, so the worker detaches for a debugger.")
+    void rejectsOutputAfterASignalToAProcessThatHasAnotherTracer() throws Exception {
+        Command command =
+                createCommand(
+                        "perl -e 'if (fork) { wait } else { syscall(101, 0, 0, 0, 0); open(F, \">$ARGV[0]\"); print F $$; close F; sleep 60 }' $0",
+                        "os.kill(pid, 9)");
+
+        checkRejection(createPipeJob(command.withoutTracing()), 9);
     }
 
     @ParameterizedTest

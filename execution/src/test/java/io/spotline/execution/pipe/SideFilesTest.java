@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SideFilesTest {
     @TempDir Path directory;
@@ -119,6 +120,31 @@ class SideFilesTest {
 
         assertThat(failure).hasMessageContaining("side file ref/chr2/index is damaged");
         assertThat(failure.getKind()).isEqualTo(FailureKind.FAILURE_KIND_WORKER);
+    }
+
+    /** A second link to the worker's copy stands for that of a concurrent command. */
+    @ParameterizedTest
+    @ValueSource(strings = {"chmod a+x $file", "touch $file", "ln -s $file link; touch -c link"})
+    void hidesAChangeOfTheModeOrTimeFromConcurrentCommands(String change) throws Exception {
+        Command command =
+                createScript(
+                        "file=ref/chr2/index; ln $file other; "
+                                + change
+                                + "; test \"$(stat -c '%a %Y' $file)\" != '500 946684800'"
+                                + "; echo $(stat -c '%a %Y' other) $(cat $file)");
+
+        assertThat(runBatches(command)).containsOnly("500 946684800 chr2/index");
+        assertThat(runBatches(command.withoutTracing())).containsOnly("500 946684800 chr2/index");
+    }
+
+    @Test
+    @ExpectedToFail("A change through a descriptor that was opened for reading has no stop")
+    void hidesAChangeThroughADescriptorFromConcurrentCommands() throws Exception {
+        Command command =
+                createScript(
+                        "ln ref/a.tmp other; perl -e 'open(F, shift); chmod(0700, *F)' ref/a.tmp; stat -c %a other");
+
+        assertThat(runBatches(command)).containsOnly("500");
     }
 
     @Test

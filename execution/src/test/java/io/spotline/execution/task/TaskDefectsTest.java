@@ -114,6 +114,8 @@ class TaskDefectsTest {
                 "python3 -c 'exec(compile(\"1 / 0\", \"/absent/job.py\", \"exec\"))'",
                 // GNU parallel probes for the maximum length of a command line.
                 "perl -e 'system(\"true\", 1 x 200_000); system(\"true\", 1); exit 1'",
+                // As in parallel --halt now, one job fails, and the others are killed.
+                "perl -e 'for $job (\"sleep 60\", \"sleep 0.2; exit 1\") { unless ($pid = fork) { setpgrp; exec \"sh\", \"-c\", $job } push @pids, $pid } select(undef, undef, undef, 0.01) until waitpid(-1, 1) > 0; kill 15, -$pids[0]; wait; exit 1'",
                 "flock own-lock flock --nonblock own-lock true",
                 "perl -e 'use POSIX; die \"bad record\"'",
                 "echo 'class A { void main() { Integer.parseInt(\"x\"); } }' >A.java; $TEST_JAVA A.java"
@@ -133,6 +135,8 @@ class TaskDefectsTest {
                 "kill -TERM $$",
                 "sh -c 'kill -KILL $$' 2>/dev/null | cat; exit 1",
                 "timeout 0.1 sleep 60; exit 1",
+                "set -m; false; sleep 60 & sleep 0.1; kill -- -$!; exit 1",
+                "sleep 60 & for i in 1 2; do sleep 0.1; env false; done; kill $!; exit 1",
                 "python3 -c 'import subprocess; subprocess.run([\"sleep\", \"60\"], timeout=0.1)' 2>/dev/null",
                 "absent-program",
                 "absent-program 2>/dev/null | false",
@@ -192,6 +196,7 @@ class TaskDefectsTest {
                 "cd $0; test -s tab'le' # : >table",
                 "ln -s $0/table link; test -s link # : >table",
                 "ln -s $0 link; ln -s link/table other; grep -q row other; status=$?; rm other; test $status = 0 # : >table",
+                "cd $0; D=$0/volume/data perl -e 'open(F, qq(>$ENV{D}/$$)) or exit 1' # rm -r volume/data",
                 "find $0/volume -type f | xargs -r cat | grep -q row # rm volume/data/table"
             })
     void failsJobIfAFileHasChangedSinceASuccessfulRun(String script, String change)
@@ -242,6 +247,34 @@ class TaskDefectsTest {
                                     "perl -MSocket -e 'socket(S, AF_UNIX, SOCK_STREAM, 0); connect(S, sockaddr_un(\"$ARGV[0]/server\")) or exit 1' $0",
                                     "rm server"))
                     .isFalse();
+        }
+    }
+
+    @Test
+    void failsJobIfTheCommandUsesAServerOnAnAbstractSocket() throws Exception {
+        String address = "$address = sockaddr_un(qq(\\0$ARGV[0]));";
+        String server = "socket(S, AF_UNIX, SOCK_STREAM, 0); bind(S, $address); listen(S, 9);";
+        String client = "socket(C, AF_UNIX, SOCK_STREAM, 0); connect(C, $address) or die; exit 1";
+        assertThat(
+                        isExcluded(
+                                createScript(
+                                        "perl -MSocket -e '" + address + server + client + "' $0")))
+                .isTrue();
+        Process process =
+                new ProcessBuilder(
+                                "perl",
+                                "-MSocket",
+                                "-e",
+                                address + server + "close STDOUT; sleep 120",
+                                directory.toString())
+                        .start();
+        try {
+            process.getInputStream().readAllBytes();
+
+            assertThat(isExcluded(createScript("perl -MSocket -e '" + address + client + "' $0")))
+                    .isFalse();
+        } finally {
+            process.destroyForcibly();
         }
     }
 

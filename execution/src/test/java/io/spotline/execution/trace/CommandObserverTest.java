@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.execution.external.DependencyDigester;
 import io.spotline.execution.trace.TracedScripts.Trace;
+import io.spotline.protocol.message.DependencyKind;
 import io.spotline.protocol.message.DependencyRecord;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
@@ -103,6 +104,16 @@ class CommandObserverTest {
                 "python3 -c 'import os; print(os.fstat(os.open(os.environ[\"ROOT\"] + \"/data/current\", 0)).st_mtime)' -> touch -d yesterday data/current",
                 "gzip -c ~/data/current | md5sum -> touch -d yesterday data/current",
                 "gzip <~/data/current | md5sum -> touch -d yesterday data/current",
+                "perl -e 'open(F, \"<&3\"); print((stat F)[9])' 3<~/data/current -> touch -d yesterday data/current",
+                "exec 7<~/data/current; python3 -c 'import os; print(os.fstat(7).st_mtime)' -> touch -d yesterday data/current",
+                "gzip -c ~/python/lab/model.py | md5sum -> touch -d yesterday python/lab/model.py",
+                "gzip <~/perl/Lab.pm | md5sum -> touch -d yesterday perl/Lab.pm",
+                "interpreter; gzip -c ~/bin/interpreter | md5sum -> touch -d yesterday bin/interpreter",
+                "tar -C ~/perl -c Lab.pm | md5sum -> touch -d yesterday perl/Lab.pm",
+                "cp -p ~/perl/Lab.pm .; stat -c %Y Lab.pm -> touch -d yesterday perl/Lab.pm",
+                "tar -C ~ -c config | md5sum -> touch -d yesterday config",
+                "tar -C ~ -c perl | md5sum -> touch -d yesterday perl",
+                "python3 -c 'import os; d = os.environ[\"ROOT\"] + \"/data\"; print(os.stat(d).st_mtime, os.listdir(d), open(d + \"/current\").read())' -> touch -d yesterday data",
                 "find ~/data -type l -printf %T@ -> touch -hd yesterday data/current",
                 "find ~/python -mindepth 1 -type d -printf %T@ -> touch -d yesterday python/lab",
                 "perl -e 'print((stat \"$ENV{ROOT}/logs\")[3])' -> mkdir logs/more",
@@ -263,6 +274,13 @@ class CommandObserverTest {
                 "yes | head -1; timeout 0.05 sh -c 'while :; do cat ~/data/current; done' >/dev/null; :",
                 "ls -R ~/perl; tool; wrapper; perl -MLab -e 1",
                 "mkdir -p ~/config",
+                "cd ~/config; bash -c 'cat settings.env'; sh -c :",
+                "cat ~/config/*.env; ls ~/config",
+                "cat $(realpath ~/config/settings.env)",
+                "cat $(python3 -Ic 'import os; print(os.path.realpath(os.environ[\"ROOT\"] + \"/config\"))')/settings.env",
+                "cp ~/perl/Lab.pm .; echo 1 >own; gzip own; tar -cf archive own.gz; cp -p archive copy",
+                "test -d ~/perl && perl -MLab -e 1",
+                "{ sort /dev/fd/3; cat <&4; } 3<~/data/current 4<~/config/settings.env",
                 "PYTHONPATH=~/perl:~/python python3 -c 'import lab'",
                 "bash ~/bin/interpreter",
                 "python3 -c 'import lab, multiprocessing, tempfile; tempfile.TemporaryFile(); multiprocessing.Pool(2).map(abs, [1])'"
@@ -290,6 +308,15 @@ class CommandObserverTest {
         assertThat(scripts.findDifference(reader)).contains("TMPDIR");
         scripts.changeFiles("rm -r config");
         assertThat(scripts.findDifference(writer)).isEmpty();
+    }
+
+    /** A new worker has installed the C library and its configuration at another time. */
+    @Test
+    void archiverDependsOnNoTimeOfItsOwnSoftware() throws Exception {
+        Trace trace = scripts.traceScript("echo 1 >a; gzip -k a; tar -czf b a; cp -a a c");
+
+        assertThat(trace.dependencies().listKeys())
+                .noneMatch(key -> key.kind() == DependencyKind.DEPENDENCY_KIND_MODIFICATION_TIME);
     }
 
     @Test
@@ -396,7 +423,6 @@ class CommandObserverTest {
     }
 
     @Test
-    @ExpectedToFail("Nearly every program examines directories on the path to its files")
     void noticesTheTimeOfTheOnlyDirectoryThatItExaminesAndEnters() throws Exception {
         scripts.changeFiles("touch -d 2002-01-01 bin/tool; touch -d 2003-01-01 data");
 

@@ -64,6 +64,12 @@ class IgnoredSignalsTest {
                 "os.write(1, b'%d' % os.writev(1, [b'a', data, b'', data[7:], b'b']))",
                 "left, right = socket.socketpair()\nif os.fork() == 0: left.close(); time.sleep(0.2); right.makefile('rb').read(); os._exit(0)\nprint(left.send(data))",
                 "left, right = socket.socketpair()\nif os.fork() == 0: right.send(b'a'); time.sleep(0.2); right.send(b'b'); os._exit(0)\nprint(left.recv(2, socket.MSG_WAITALL))",
+                "left, right = socket.socketpair()\nif os.fork() == 0: left.close(); time.sleep(0.2); os.write(1, right.makefile('rb').read()); os._exit(0)\nsize = left.sendmsg([b'a', data, b'', data[7:]]); left.close(); os.wait(); print(size)",
+                "left, right = socket.socketpair()\nif os.fork() == 0: right.send(b'a'); time.sleep(0.2); right.send(b'bc'); os._exit(0)\nbuffers = [bytearray(2), bytearray(1)]; print(left.recvmsg_into(buffers, 0, socket.MSG_WAITALL), buffers)",
+                "left, right = socket.socketpair(); left.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)\nif os.fork() == 0: left.close(); time.sleep(0.2); os.write(1, right.makefile('rb').read()); os._exit(0)\nimport fcntl; reader, writer = os.pipe(); fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1 << 20); os.write(writer, data); size = os.splice(reader, left.fileno(), 1 << 20); left.close(); os.wait(); print(size)",
+                "left, right = socket.socketpair(); open('file', 'wb').write(data)\nif os.fork() == 0: left.close(); time.sleep(0.2); os.write(1, right.makefile('rb').read()); os._exit(0)\nsize = os.sendfile(left.fileno(), os.open('file', 0), None, 1 << 30); left.close(); os.wait(); print(size)",
+                // A datagram is complete, although it is shorter than the buffer.
+                "left, right = socket.socketpair(type=socket.SOCK_DGRAM); sizes = set()\nfor _ in range(3000): right.send(b'a'); right.send(b'b'); sizes |= {len(left.recv(2, socket.MSG_WAITALL)), len(left.recvmsg(2, 0, socket.MSG_WAITALL)[0])}\nprint(sizes)",
                 "left, right = socket.socketpair(); left.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack('ll', 30, 0))\nif os.fork() == 0: time.sleep(0.2); right.send(b'a'); os._exit(0)\nprint(libc.read(left.fileno(), bytes(8), 8))"
             })
     void completesBlockedTransfer(String statements) throws Exception {

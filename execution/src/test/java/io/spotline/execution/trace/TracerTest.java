@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A traced script behaves like an untraced one. */
 @Timeout(60)
@@ -148,7 +147,6 @@ class TracerTest {
 
     /** strace first tests ptrace on a child of its own. */
     @Test
-    @ExpectedToFail("Detaching from every blocked process would interrupt its system call.")
     void signalTracerReleasesTheTargetOfALaterPtraceCall() throws Exception {
         String script =
                 "perl -e '$pid = fork or sleep 60, exit; select(undef, undef, undef, 0.01) until `cat /proc/$pid/stat` =~ /\\) S/; syscall(101, 2, 0, 0, 0); print syscall(101, 0x4206, $pid, 0, 0); kill 9, $pid'";
