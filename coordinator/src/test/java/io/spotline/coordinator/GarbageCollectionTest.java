@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spotline.coordinator.tenure.LeaderContext;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.object.StorageUris;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -80,6 +81,30 @@ class GarbageCollectionTest extends SingleMemberFixture {
                 group.submitJob(group.createRequestWithInputs("output", List.of(input)));
 
         assertThat(group.listJobIds()).contains(laterJobId);
+    }
+
+    @Test
+    void continuesACollectionAfterALastingErrorOfOneStep() throws Exception {
+        group.stopMember(0);
+        group.collectionInterval = Duration.ofMillis(100);
+        group.store.callListener =
+                _ -> {
+                    if (StackWalker.getInstance()
+                            .walk(
+                                    frames ->
+                                            frames.map(StackWalker.StackFrame::getMethodName)
+                                                    .anyMatch("deleteJarsBefore"::equals))) {
+                        throwUnchecked(new AccessDeniedException("jars"));
+                    }
+                };
+        group.startAllMembers();
+
+        awaitCollection();
+    }
+
+    @SuppressWarnings("unchecked")
+    private static <E extends Exception> void throwUnchecked(Exception exception) throws E {
+        throw (E) exception;
     }
 
     /** A collection ends with the deletion of the logs of unlisted jobs. */

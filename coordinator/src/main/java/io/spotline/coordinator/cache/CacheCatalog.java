@@ -58,7 +58,7 @@ public final class CacheCatalog {
         return getCache(CacheEntries.formatCachePath(name, generation));
     }
 
-    private List<String> listNames() throws IOException {
+    public List<String> listNames() throws IOException {
         return StoredCache.listDirectoryNames(store, cachesUri).stream()
                 .filter(name -> name.matches(CacheEntries.NAME_REGEX))
                 .toList();
@@ -206,20 +206,18 @@ public final class CacheCatalog {
     }
 
     /**
-     * Deletes the entries that have expired, are superseded, or exceed the size limit of their
-     * cache, and updates the indexes.
+     * Deletes the entries that have expired, are superseded, or exceed the size limit of the cache,
+     * and updates its index.
      */
-    public void collectCaches() throws IOException, InterruptedException {
-        for (String name : listNames()) {
-            long generation = leader.getState().getCacheGeneration(name);
-            StoredCache cache = getCache(name, generation);
-            if (!cache.isEmpty()) {
-                ParallelTransfers.transferAll(
-                        deleteUnusedDescriptors(name, generation), cache::deleteData);
-                cache.updateIndex();
-            }
-            deleteEarlierGenerations(name);
+    public void collectCache(String name) throws IOException, InterruptedException {
+        long generation = leader.getState().getCacheGeneration(name);
+        StoredCache cache = getCache(name, generation);
+        if (!cache.isEmpty()) {
+            ParallelTransfers.transferAll(
+                    deleteUnusedDescriptors(name, generation), cache::deleteData);
+            cache.updateIndex();
         }
+        deleteEarlierGenerations(name);
     }
 
     /** Returns the ids of the entries whose data no job can read any more. */

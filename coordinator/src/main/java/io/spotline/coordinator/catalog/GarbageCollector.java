@@ -34,23 +34,54 @@ public final class GarbageCollector {
             boolean hasUnfinishedJobs = leader.getState().hasUnfinishedJobs();
             boolean isIdle = !jars.pollActivity() && !hadUnfinishedJobs && !hasUnfinishedJobs;
             hadUnfinishedJobs = hasUnfinishedJobs;
-            try {
-                new DecisionLog(context.store(), context.layout())
-                        .emptyOldEntries(leader.getState().getDecisionNumberHint());
-                if (isIdle) {
-                    endJarGeneration(leader, jars);
-                }
-                long generation = leader.getState().findOldestJarGeneration();
-                // A recovery must not return to a state in which an older generation is in use.
-                leader.getDecisions().awaitLogged(leader.getState().getPosition().getSequence());
-                jars.deleteJarsBefore(generation);
-                deleteExpiredTaskLogs(leader);
-                QueryResults.deleteExpiredResults(leader, context);
-                caches.collectCaches();
-            } catch (IOException e) {
-                LOG.warn("cannot free old objects in the store: {}", e.toString());
-            }
+            runStep(
+                    () ->
+                            new DecisionLog(context.store(), context.layout())
+                                    .emptyOldEntries(leader.getState().getDecisionNumberHint()));
+            runStep(
+                    () -> {
+                        if (isIdle) {
+                            endJarGeneration(leader, jars);
+                        }
+                        long generation = leader.getState().findOldestJarGeneration();
+                        awaitLoggedState(leader);
+                        jars.deleteJarsBefore(generation);
+                    });
+            runStep(() -> deleteExpiredTaskLogs(leader));
+            runStep(
+                    () -> {
+                        confirmState(leader);
+                        QueryResults.deleteExpiredResults(leader, context);
+                    });
+            runStep(
+                    () -> {
+                        for (String name : caches.listNames()) {
+                            runStep(() -> caches.collectCache(name));
+                        }
+                    });
         }
+    }
+
+    /** A lasting error for one kind of object, or for one cache, must not keep the others. */
+    private static void runStep(Tenure.Task step) throws InterruptedException {
+        try {
+            step.runTask();
+        } catch (IOException e) {
+            LOG.warn("cannot free old objects in the store: {}", e.toString());
+        }
+    }
+
+    /** A recovery must not return to a state in which a deleted object is in use. */
+    private static void awaitLoggedState(Tenure leader) throws IOException, InterruptedException {
+        leader.getDecisions().awaitLogged(leader.getState().getPosition().getSequence());
+    }
+
+    private static void confirmState(Tenure leader) throws IOException, InterruptedException {
+        awaitLoggedState(leader);
+        // A former leader would not know the latest jobs.
+        leader.getAppender().confirmLeadership();
+        // A fenced group still has its Raft quorum.
+        leader.getDecisions().probeLog();
     }
 
     /** An idle cluster adds no records, so its generation would otherwise never end. */
@@ -71,10 +102,7 @@ public final class GarbageCollector {
     private static void deleteExpiredTaskLogs(Tenure leader)
             throws IOException, InterruptedException {
         List<Long> jobIds = leader.getTaskLogs().listJobIds();
-        // A former leader would not know the latest jobs.
-        leader.getAppender().confirmLeadership();
-        // A fenced group still has its Raft quorum.
-        leader.getDecisions().probeLog();
+        confirmState(leader);
         for (long jobId : jobIds) {
             if (leader.getState().findJob(jobId).isEmpty()) {
                 leader.getTaskLogs().deleteLogs(jobId);
