@@ -16,7 +16,6 @@ Every group but the coordinators' and the branches' had introduced regressions, 
 
 ## Fixes left to try
 
-- **Exclusion after the loss of the leader and of all controls.** The sizes of a control's files reach new workers through the leader, but are not replicated.
 - **`readTsv` of a part of `COPY`** reads `.` as null. The manifest could mark such parts.
 - **`generate_series`** gives `INTEGER`, as PostgreSQL does, so a product that is not a dividend of `%` overflows where 0.5.0 succeeded.
 
@@ -26,8 +25,6 @@ Every group but the coordinators' and the branches' had introduced regressions, 
 - `readCsv` depends on `allowBadRecords`, which is only partly in its identity. That is not confirmed: the format uses it only to choose its splits, which changes the plan digest (`StageEditTest.allowingBadRecordsChangesThePlanDigestOfReadCsv`), and the scheduler compares the job's count of rejected records with its current limit.
 - A `define` that takes its whole worker down is planned again without limit.
 - `sys.path.insert(0, dirname(__file__))` on a shared volume may import the client's live files. Python's `read_parquet(Path("run[1]/a.parquet"))` takes the path for a glob.
-- An unhealthy worker can confirm a dependency. Three losses of one machine during a check discarded a scatter's hits (seen once).
-- Abstract Unix sockets do not count as servers, and a read-only scratch volume may exclude healthy samples.
 - `JobUpgrader` skips a job whose earlier output was found; deleting that output could mix old and new records. A retried `token revoke` or `cache delete` could hit a replacement.
 - One lasting error in the garbage collector stops every cache's expiry. One refused copy disables copy checksums for its process.
 - `read_csv` joins the lines of an unquoted TSV file between stray quotes. `--format json` repeats a key for equal column names. Parquet durations of different units merge.

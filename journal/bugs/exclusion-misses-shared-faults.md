@@ -19,8 +19,7 @@
   A stage's first successes now report the sizes of each command's 500 largest files, and the leader sends them with a diagnosing attempt. A file that is smaller, and has changed since, is a doubt.
   Demanding a live control would let a revocation fail a job with a damaged sample. Doubting every file that is newer than the job needs no state, but hits Python's bytecode caches.
   Test: `BranchesIT.excludesNoBranchForATableThatIsTruncatedBeforeTheLossOfAllWorkers`.
-- Open: The sizes are not replicated, so the loss of the leader and of those workers together still hides the truncation.
 - A command that signalled a child before that child's first stop had no known receiver, so the death counted as a fault and the job failed. The full checks showed it once under load,
   in `BranchesIT.excludesBranchThatKillsItsHelperButNotAfterATimeout`; the cause is from reading. The call's target now counts as the receiver.
-- Open: `parallel --halt now` kills its other jobs after a timed wait, which looks like a timeout. A damaged sample then fails the job.
+- [Later fixes](outage-after-a-control-excludes-branches.md) replicate the sizes, and accept `parallel --halt now`.
 - Test: `TaskDefectsTest`

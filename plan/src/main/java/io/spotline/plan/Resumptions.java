@@ -5,17 +5,19 @@ import io.spotline.protocol.message.DependencyChanges;
 import io.spotline.protocol.message.DependencySummary;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.Resumption;
+import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageReuse;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /** The rules by which a stage that runs again makes others run again. */
 public final class Resumptions {
-    /** The {@code scatter_index} of the check of a resumed job's stages. */
-    public static final int NO_SCATTER_INDEX = -1;
+    private static final int NO_SCATTER_INDEX = -1;
 
     private Resumptions() {}
 
@@ -75,14 +77,47 @@ public final class Resumptions {
         return summaries;
     }
 
+    /**
+     * Returns the round in which the reuse of each stage is decided: 0 at the job's start, or n + 1
+     * after the branches of the scatter n, if that is the last one from which it derives.
+     */
+    public static int[] computeRounds(StageGraph graph) {
+        int[] rounds = new int[graph.getStagesCount()];
+        for (int index = 0; index < rounds.length; index++) {
+            Stage stage = graph.getStages(index);
+            int round = stage.hasGather() ? stage.getGather().getScatterIndex() + 1 : 0;
+            for (StageInput input : stage.getInputsList()) {
+                round = Math.max(round, rounds[input.getStageIndex()]);
+            }
+            rounds[index] = round;
+            // Segments are reused only together with the stage that assembles them.
+            OptionalInt segmentIndex = RetainedResults.findSegmentStage(stage, graph);
+            if (segmentIndex.isPresent()) {
+                rounds[segmentIndex.getAsInt()] = Math.max(rounds[segmentIndex.getAsInt()], round);
+            }
+        }
+        return rounds;
+    }
+
+    /**
+     * Returns the {@code scatter_index} of the check of a resumed job's stages in {@code round}.
+     */
+    public static int encodeRound(int round) {
+        return NO_SCATTER_INDEX - round;
+    }
+
+    /** Returns a negative number if {@code changes} concerns only the entries of one scatter. */
+    public static int findRound(DependencyChanges changes) {
+        return changes.hasScatterIndex() ? NO_SCATTER_INDEX - changes.getScatterIndex() : 0;
+    }
+
     /** Returns the submitted resumption without the changed stages and their descendants. */
-    public static Resumption applyChanges(JobSubmitted submission, DependencyChanges changes) {
+    public static Resumption applyChanges(
+            JobSubmitted submission, Map<Integer, String> differencesByStageIndex) {
         Resumption.Builder resumption = submission.getResumption().toBuilder().clearStages();
         for (StageReuse reuse : submission.getResumption().getStagesList()) {
             Optional<StageReuse> rerun =
-                    Optional.ofNullable(
-                                    changes.getDifferencesByStageIndexMap()
-                                            .get(resumption.getStagesCount()))
+                    Optional.ofNullable(differencesByStageIndex.get(resumption.getStagesCount()))
                             .map(Resumptions::createRerun)
                             .or(() -> findInputRerun(resumption, submission.getGraph()));
             addStage(
@@ -91,10 +126,5 @@ public final class Resumptions {
                     reuse.hasResult() ? rerun.orElse(reuse) : reuse);
         }
         return resumption.build();
-    }
-
-    /** Returns whether {@code changes} concerns the resumed stages, and not only one scatter. */
-    public static boolean concernsStages(DependencyChanges changes) {
-        return !changes.hasScatterIndex() || changes.getScatterIndex() == NO_SCATTER_INDEX;
     }
 }

@@ -5,6 +5,7 @@ import io.spotline.protocol.message.BranchLookup;
 import io.spotline.protocol.message.CacheEntry;
 import io.spotline.protocol.message.CacheKey;
 import io.spotline.protocol.message.DependencyRecordId;
+import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobSubmitted;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -92,5 +93,10 @@ public final class CacheEntries {
             }
         }
         return indexesByDigest;
+    }
+
+    /** The exclusion of a branch also depends on what its functions read. */
+    public static boolean needsBranchIdentities(JobOptions options) {
+        return !options.getCacheName().isEmpty() || options.getMaxFailedBranchCount() > 0;
     }
 }

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hit must give what its branch would compute at the moment at which it could start. */
 @EnabledOnOs(architectures = "amd64")
@@ -108,7 +107,6 @@ class CacheFreshnessIT {
     }
 
     @Test
-    @ExpectedToFail("The reused stages are fixed before the branches have their results")
     void resumedJobReusesAStageAfterUnchangedBranches(@TempDir Path directory) throws Exception {
         CachedRuns runs = new CachedRuns(directory, "resumed");
         runs.options.setRetainsCompleted(true).setRetentionSeconds(3600);
@@ -116,6 +114,15 @@ class CacheFreshnessIT {
 
         assertThat(runs.runJob("a", "a\nold\n").getStagesList())
                 .anyMatch(stage -> stage.getName().startsWith("sortBy") && stage.getReused());
+
+        // The first scatter gives the same path, and the second one another line.
+        runs.writeSample("new");
+        assertThat(runs.runJob("a", "a\nnew\n").getStagesList())
+                .anyMatch(stage -> stage.getName().startsWith("sortBy") && stage.getReused());
+
+        runs.options.addRerunStages("call");
+        assertThat(runs.runJob("a", "a\nnew\n").getStagesList())
+                .noneMatch(stage -> stage.getName().startsWith("sortBy") && stage.getReused());
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.plan.DefinitionContext;
 import io.spotline.execution.plan.JobLoader;
 import io.spotline.plan.GraphSources;
+import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.Releases;
 import io.spotline.protocol.message.JobOptions;
 import io.spotline.protocol.message.JobReport;
@@ -83,7 +84,7 @@ public record JobSubmission(Path jar, SubmitRequest request) {
                 new DefinitionContext.Client(
                         request.getArgumentsMap(),
                         store,
-                        !request.getOptions().getCacheName().isEmpty());
+                        CacheEntries.needsBranchIdentities(request.getOptions()));
         return new JobSubmission(
                 jar,
                 request.toBuilder()

@@ -1,6 +1,7 @@
 package io.spotline.coordinator.cache;
 
 import io.spotline.coordinator.cache.StoredCache.Descriptor;
+import io.spotline.coordinator.submission.RerunBranches;
 import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.message.BranchLookup;
 import io.spotline.protocol.message.CacheEntry;

@@ -1,7 +1,7 @@
 package io.spotline.coordinator.metadata;
 
+import io.spotline.plan.ExcludedItems;
 import io.spotline.plan.Resumptions;
-import io.spotline.protocol.message.BranchFailed;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobDefinition;
 import io.spotline.protocol.message.JobReport;
@@ -10,9 +10,11 @@ import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.MetadataRecord.RecordCase;
 import io.spotline.protocol.message.StateRecord;
 import io.spotline.protocol.security.Credentials;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The retained records of one job, in log order. The first is its submission. Those of the stages
@@ -41,19 +43,22 @@ public record JobMetadata(List<StateRecord> records) {
     }
 
     /**
-     * Returns the submission of an unfinished job, without the reuse that its check has excluded.
+     * Returns the submission of an unfinished job, without the reuse that its checks have excluded.
      */
     public JobSubmitted getCheckedSubmission() {
         JobSubmitted submission = getSubmission().getJobSubmitted();
-        return records.stream()
+        Map<Integer, String> differences = new TreeMap<>();
+        records.stream()
                 .map(StateRecord::getRecord)
                 .filter(MetadataRecord::hasDependencyChanges)
                 .map(MetadataRecord::getDependencyChanges)
-                .filter(Resumptions::concernsStages)
-                .findFirst()
-                .map(changes -> Resumptions.applyChanges(submission, changes))
-                .map(resumption -> submission.toBuilder().setResumption(resumption).build())
-                .orElse(submission);
+                .filter(changes -> Resumptions.findRound(changes) >= 0)
+                .forEach(changes -> differences.putAll(changes.getDifferencesByStageIndexMap()));
+        return differences.isEmpty()
+                ? submission
+                : submission.toBuilder()
+                        .setResumption(Resumptions.applyChanges(submission, differences))
+                        .build();
     }
 
     /** Returns the latest record of {@code kind}. */
@@ -85,14 +90,17 @@ public record JobMetadata(List<StateRecord> records) {
      * order of the items. The cleanup of an ended job removes those records.
      */
     public List<Failure> listFailedBranches(long maxSequence) {
-        return records.stream()
+        SortedMap<Integer, Failure> failuresByIndex = new TreeMap<>();
+        records.stream()
                 .filter(retained -> retained.getSequence() <= maxSequence)
                 .map(StateRecord::getRecord)
                 .filter(MetadataRecord::hasBranchFailed)
                 .map(MetadataRecord::getBranchFailed)
-                .sorted(Comparator.comparingInt(BranchFailed::getBranchIndex))
-                .map(BranchFailed::getFailure)
-                .toList();
+                .forEach(
+                        failed ->
+                                failuresByIndex.put(failed.getBranchIndex(), failed.getFailure()));
+        return ExcludedItems.listFailures(
+                getSubmission().getJobSubmitted().getGraph(), failuresByIndex);
     }
 
     /** Returns {@code report} as the list of jobs has it. */

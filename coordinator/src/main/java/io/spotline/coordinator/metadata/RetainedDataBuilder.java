@@ -285,7 +285,6 @@ public final class RetainedDataBuilder {
     private BitSet findDroppedStages(String state) {
         BitSet outputIndexes = new BitSet();
         BitSet droppedIndexes = new BitSet();
-        BitSet gatheringIndexes = new BitSet();
         for (int index = 0; index < stages.size(); index++) {
             Stage plan = stages.get(index).getPlan();
             StageResult result = stages.get(index).getResult();
@@ -295,12 +294,6 @@ public final class RetainedDataBuilder {
                             || plan.getStartsFileOutput()
                             || plan.getInputsList().stream()
                                     .anyMatch(input -> outputIndexes.get(input.getStageIndex())));
-            gatheringIndexes.set(
-                    index,
-                    plan.hasGather()
-                            || plan.getInputsList().stream()
-                                    .anyMatch(
-                                            input -> gatheringIndexes.get(input.getStageIndex())));
             droppedIndexes.set(
                     index, result.getLayout().getTaskCount() > 0 && !result.hasCompletion());
             if (!result.hasCompletion()) {
@@ -308,8 +301,6 @@ public final class RetainedDataBuilder {
                         .ifPresent(droppedIndexes::set);
             }
         }
-        // No branch is reused, and so nothing that derives from one.
-        droppedIndexes.or(gatheringIndexes);
         // A published output is the user's to move or change.
         if (state.equals(JobStates.COMPLETED)) {
             droppedIndexes.or(outputIndexes);

@@ -420,13 +420,9 @@ final class RetainedJob {
             case STAGE_COMPLETED -> new Slot(kind, record.getStageCompleted().getStageIndex());
             case CHECKPOINT_SAVED -> new Slot(kind, record.getCheckpointSaved().getStageIndex());
             case BRANCH_FAILED -> new Slot(kind, record.getBranchFailed().getBranchIndex());
-            // A scatter's index is negative, so that it differs from that of every stage.
+            // That of a scatter's cache entries is negative.
             case DEPENDENCY_CHANGES ->
-                    new Slot(
-                            kind,
-                            Resumptions.concernsStages(record.getDependencyChanges())
-                                    ? 0
-                                    : -1 - record.getDependencyChanges().getScatterIndex());
+                    new Slot(kind, Resumptions.findRound(record.getDependencyChanges()));
             case CONTROL_FILES -> new Slot(kind, record.getControlFiles().getStageIndex());
             case STORE_COPIES -> new Slot(kind, record.getStoreCopies().getStageIndex());
             case CHECKPOINT_RELEASED ->

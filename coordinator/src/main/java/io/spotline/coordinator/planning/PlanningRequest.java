@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.spotline.coordinator.submission.ErrorCode;
 import io.spotline.coordinator.submission.RequestRefusedException;
+import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.message.PlanningOrder;
 import io.spotline.protocol.message.PlanningReply;
 import io.spotline.protocol.message.SqlQuery;
@@ -138,7 +139,8 @@ public final class PlanningRequest {
         PlanningOrder.Builder order =
                 PlanningOrder.newBuilder()
                         .setWorkingDirectory(getWorkingDirectory())
-                        .setIdentifiesBranches(!request.getOptions().getCacheName().isEmpty())
+                        .setIdentifiesBranches(
+                                CacheEntries.needsBranchIdentities(request.getOptions()))
                         .setTimeoutMillis(
                                 timeoutSeconds == 0
                                         ? DEFAULT_TIMEOUT.toMillis()

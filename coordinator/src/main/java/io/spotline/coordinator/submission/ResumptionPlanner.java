@@ -58,6 +58,7 @@ public final class ResumptionPlanner {
     private final List<RetainedStage> stages;
     private final BitSet rerunSourceIndexes = new BitSet();
     private final BitSet rerunIndexes = new BitSet();
+    private BitSet followsRerunIndexes = new BitSet();
     private final Resumption.Builder resumption = Resumption.newBuilder();
     private final Map<RetainedStage, Deque<Integer>> sourceIndexesByContent = new HashMap<>();
     private final Map<String, Integer> sourceIndexesByName = new HashMap<>();
@@ -150,6 +151,9 @@ public final class ResumptionPlanner {
             markRerunStages(name);
         }
         addRerunIndexes();
+        followsRerunIndexes =
+                RerunBranches.findStageIndexes(
+                        submission.toBuilder().setResumption(resumption).build());
         Set<Long> ownerJobIds = new TreeSet<>();
         for (int index = 0; index < stages.size(); index++) {
             Resumptions.addStage(resumption, submission.getGraph(), planStage(index));
@@ -237,8 +241,11 @@ public final class ResumptionPlanner {
             return inputRerun.get();
         }
         RetainedStage stage = stages.get(index);
-        if (stage.getPlan().getIsTemplate() || stage.getPlan().hasGather()) {
-            return createRerun("the branches of a scatter are not reused");
+        if (stage.getPlan().getIsTemplate()) {
+            return createRerun("only a cache reuses the branches of a scatter");
+        }
+        if (stage.getPlan().hasGather() && followsRerunIndexes.get(index)) {
+            return createRerun("--rerun names it, or a stage before it");
         }
         Stage.Builder plan = stage.getPlan().toBuilder();
         for (StageInput.Builder input : plan.getInputsBuilderList()) {

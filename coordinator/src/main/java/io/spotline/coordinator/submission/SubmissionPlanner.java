@@ -2,6 +2,7 @@ package io.spotline.coordinator.submission;
 
 import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.format.source.PinnedInputs;
+import io.spotline.plan.ExcludedItems;
 import io.spotline.plan.InputLimits;
 import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.Releases;
@@ -19,6 +20,7 @@ import io.spotline.storage.output.OutputConflictException;
 import io.spotline.storage.output.OutputPublisher;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 
 /** Turns a request into a {@code job_submitted} record, or refuses it. Thread-safe. */
 public final class SubmissionPlanner {
@@ -48,6 +50,12 @@ public final class SubmissionPlanner {
         }
         checkOptions(request);
         GraphValidator.validateGraph(request.getGraph());
+        Optional<String> excess =
+                ExcludedItems.describeExcess(
+                        request.getGraph(), request.getOptions().getMaxFailedBranchCount());
+        if (excess.isPresent()) {
+            throw ErrorCode.PLANNING_FAILED.createException(excess.get());
+        }
         SizeLimits.checkLimit(
                 "the size of graph.pinned_inputs in bytes",
                 request.getGraph().getPinnedInputsList().stream()

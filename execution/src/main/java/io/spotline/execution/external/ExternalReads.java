@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -47,6 +48,7 @@ public final class ExternalReads {
 
     private final Set<Read> reads = ConcurrentHashMap.newKeySet();
     private final Map<DependencyKey, Dependencies> firstDigestsByKey = new ConcurrentHashMap<>();
+    private final Set<String> networkReaderNames = ConcurrentHashMap.newKeySet();
     private final DependencyDigester digester;
     private final Predicate<String> isOwnClass;
     private final String resourceUrlPrefix;
@@ -146,6 +148,27 @@ public final class ExternalReads {
         return dependencies;
     }
 
+    /** Returns what else than their input can have made the selected readers' functions throw. */
+    public Optional<String> findDoubt(Predicate<String> isSelectedReader) {
+        Optional<String> networkReader =
+                networkReaderNames.stream().filter(isSelectedReader).findAny();
+        if (networkReader.isPresent()) {
+            return Optional.of(networkReader.get() + " uses the network");
+        }
+        Dependencies files = new Dependencies();
+        for (Read read : reads) {
+            // A function can have deleted its own temporary file.
+            if (read.key != null
+                    && read.key.kind() == DEPENDENCY_KIND_CONTENT
+                    && isSelectedReader.test(read.readerName)
+                    && new File(read.key.name()).isFile()) {
+                files.addDependencies(Objects.requireNonNull(firstDigestsByKey.get(read.key)));
+            }
+        }
+        digester.verifyDigests(files);
+        return files.isProven() ? Optional.empty() : Optional.of(files.getUnprovenReason());
+    }
+
     void recordCall(String readerName, ReadKind kind, @Nullable Object[] operands) {
         switch (kind) {
             case VARIABLE ->
@@ -160,6 +183,13 @@ public final class ExternalReads {
                 if (Arrays.stream(operands).anyMatch(this::isExternalUrl)) {
                     recordUnprovenRead(readerName);
                 }
+                if (Arrays.stream(operands).anyMatch(ExternalReads::isNetworkUrl)) {
+                    networkReaderNames.add(readerName);
+                }
+            }
+            case NETWORK -> {
+                recordUnprovenRead(readerName);
+                networkReaderNames.add(readerName);
             }
             case REFLECTION -> {
                 if (selectsRead(operands)) {
@@ -259,6 +289,10 @@ public final class ExternalReads {
         return operand instanceof URL url
                 && !url.getProtocol().equals("jrt")
                 && !url.toString().startsWith(resourceUrlPrefix);
+    }
+
+    private static boolean isNetworkUrl(@Nullable Object operand) {
+        return operand instanceof URL url && url.getProtocol().matches("https?|ftp");
     }
 
     private static boolean selectsRead(@Nullable Object[] operands) {

@@ -46,6 +46,12 @@ public enum ReadKind {
             "java/nio/file/PathMatcher\\.",
             "java/io/(FileOutputStream|FileWriter|PrintStream|PrintWriter)\\.<init>",
             "java/nio/file/Files\\.(write|writeString|newOutputStream|newBufferedWriter|createFile|createDirector\\w+|delete)\\("),
+    /** Can reach a server, whose answers have no digest. */
+    NETWORK(
+            "java/net/((Datagram|Multicast)?Socket\\.|http/HttpClient\\.(send|newWeb))",
+            "java/nio/channels/(Asynchronous)?(Socket|Datagram)Channel\\.open",
+            "java/(rmi/|sql/Driver(Manager\\.getConnection|\\.connect))",
+            "javax/(sql/DataSource\\.|net/[\\w/]*SocketFactory\\.createSocket)"),
     /** Reads what has no digest, or runs code that is not examined. */
     UNRECORDED(
             "java/(io/File|nio/file/(Files|Path|spi/\\w+))\\.",
@@ -53,10 +59,10 @@ public enum ReadKind {
             "java/nio/file/FileSystems\\.newFileSystem",
             "java/lang/(ProcessBuilder\\.(start|environment)|Runtime\\.(exec|load)|System\\.(getenv|getProperties|load))",
             "java/lang/foreign/Linker\\.downcallHandle",
-            "java/net/((Server|Datagram|Multicast)?Socket\\.|InetAddress\\.get(All)?ByName|http/HttpClient\\.(send|newWeb)|URLClassLoader\\.(<init>|newInstance))",
-            "java/nio/channels/\\w*(Socket|Datagram)Channel\\.open",
-            "java/(rmi/|util/prefs/|sql/Driver(Manager\\.getConnection|\\.connect))",
-            "javax/(naming/|tools/|sql/DataSource\\.|net/[\\w/]*SocketFactory\\.createSocket)",
+            "java/net/(ServerSocket\\.|InetAddress\\.get(All)?ByName|URLClassLoader\\.(<init>|newInstance))",
+            "java/nio/channels/\\w*ServerSocketChannel\\.open",
+            "java/util/prefs/",
+            "javax/(naming/|tools/)",
             "(javax/xml/(parsers/\\w+\\.parse|transform/stream/StreamSource\\.<init>)|org/xml/sax/(XMLReader\\.parse|InputSource\\.<init>))\\(Ljava/lang/String;",
             "(javax|org)/xml/[\\w/]*Source\\.setSystemId",
             "javax/xml/validation/SchemaFactory\\.newSchema\\([)\\[]",

@@ -2,15 +2,19 @@ package io.spotline.execution.local;
 
 import io.spotline.execution.TaskFailedException;
 import io.spotline.plan.BranchPlans;
+import io.spotline.plan.ExcludedItems;
 import io.spotline.plan.GraphSources;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.FailureKind;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageGraph;
 import io.spotline.protocol.message.TaskSpec;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The branches that a local run continues without. Thread-safe. */
 final class FailedBranches {
@@ -48,7 +52,7 @@ final class FailedBranches {
                 failuresByIndex.keySet().stream()
                         .filter(index -> plans.getScatterIndex(index) == scatterIndex)
                         .count();
-        if (failuresByIndex.size() >= maxCount
+        if (failuresByIndex.size() + ExcludedItems.countFailedDefinitions(graph) >= maxCount
                 || scatterCount + 1 >= graph.getScatters(scatterIndex).getBranchCount()) {
             return false;
         }
@@ -64,14 +68,25 @@ final class FailedBranches {
      * Returns the failures of the scatter that starts at the template stage {@code stageIndex}, in
      * the order of the items.
      */
-    synchronized List<Failure> listFailures(BranchPlans plans, int stageIndex) {
-        return failuresByIndex.entrySet().stream()
-                .filter(
-                        entry ->
-                                graph.getScatters(plans.getScatterIndex(entry.getKey()))
-                                                .getFirstTemplateIndex()
-                                        == stageIndex)
-                .map(entry -> entry.getValue())
+    synchronized List<Failure> listFailures(int stageIndex) {
+        return IntStream.range(0, graph.getScattersCount())
+                .filter(index -> graph.getScatters(index).getFirstTemplateIndex() == stageIndex)
+                .mapToObj(index -> ExcludedItems.listFailures(graph, index, failuresByIndex))
+                .flatMap(List::stream)
                 .toList();
+    }
+
+    synchronized BitSet findUnusedStages(BranchPlans plans) {
+        return ExcludedItems.findUnusedStages(graph, plans, failuresByIndex.keySet());
+    }
+
+    void checkDefinitions() throws TaskFailedException {
+        Optional<String> excess = ExcludedItems.describeExcess(graph, maxCount);
+        if (excess.isPresent()) {
+            throw new TaskFailedException(
+                    FailureKind.FAILURE_KIND_FATAL,
+                    Failure.newBuilder().setMessage(excess.get()).build(),
+                    null);
+        }
     }
 }

@@ -44,6 +44,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -191,7 +192,7 @@ public final class LocalRunner {
 
     private List<StageResult> runStages()
             throws TaskFailedException, IOException, InterruptedException {
-
+        failedBranches.checkDefinitions();
         BranchPlans plans = new BranchPlans(graph);
         int[] remainingReadCounts = new int[graph.getStagesCount()];
         Map<String, Stage> sinksByOutputName = new LinkedHashMap<>();
@@ -227,7 +228,7 @@ public final class LocalRunner {
             }
             results.get(stageIndex)
                     .failedBranches()
-                    .addAll(failedBranches.listFailures(plans, stageIndex));
+                    .addAll(failedBranches.listFailures(stageIndex));
             for (StageInput input : stage.getInputsList()) {
                 if (--remainingReadCounts[input.getStageIndex()] == 0
                         && outputsByStageIndex.containsKey(input.getStageIndex())) {
@@ -235,6 +236,9 @@ public final class LocalRunner {
                 }
             }
         }
+        BitSet unusedIndexes = failedBranches.findUnusedStages(plans);
+        sums.removeIf(sum -> unusedIndexes.get(sum.stageIndex()));
+        unusedIndexes.stream().forEach(index -> results.get(index).partitions().clear());
         if (graph.hasRejectsOutput()) {
             writeRejects(sums, graph.getRejectsOutput().getOutputName());
         }

@@ -117,6 +117,13 @@ final class GraphScatter<T, B extends @Nullable Object> implements Branches<B> {
         return names;
     }
 
+    /** Later items get lower indexes. */
+    void removeItem(int itemIndex) {
+        items.remove(itemIndex);
+        names.remove(itemIndex);
+        graph.sideFiles.removeOwner(new SharedSideFiles.Owner(this, itemIndex));
+    }
+
     boolean canShare(Node origin) {
         return origin.nodeIndex < node.nodeIndex || graph.sideFiles.isShared(origin);
     }

@@ -2,11 +2,13 @@ package io.spotline.execution.plan;
 
 import io.spotline.execution.capture.BranchValues;
 import io.spotline.execution.external.ExternalReads;
+import io.spotline.format.source.MalformedFileException;
 import io.spotline.protocol.message.BranchDigests;
 import io.spotline.protocol.message.BranchTask;
 import io.spotline.protocol.message.Scatter;
 import io.spotline.protocol.message.StageGraph;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -66,13 +69,28 @@ final class JobScatters {
      */
     void defineBranches(StageGraph.Builder stageGraph) {
         Map<GraphScatter<?, ?>, ScatterTemplates> templatesByScatter = new HashMap<>();
+        Set<String> malformedUris = new HashSet<>();
         // A later scatter decides which datasets of an earlier one are used.
         for (GraphScatter<?, ?> scatter : graph.getScatters().reversed()) {
-            ScatterTemplates templates = new ScatterTemplates(scatter.getNames().size());
+            ScatterTemplates templates = new ScatterTemplates();
             templatesByScatter.put(scatter, templates);
             scatter.removeUnusedSelections(graph.findUsedNodeIndexes());
-            for (int itemIndex = 0; itemIndex < scatter.getNames().size(); itemIndex++) {
-                addBranch(scatter, itemIndex, templates, stageGraph);
+            for (int itemIndex = 0; itemIndex < scatter.getNames().size(); ) {
+                try {
+                    addBranch(scatter, itemIndex, templates, stageGraph);
+                    itemIndex++;
+                } catch (IllegalArgumentException exception) {
+                    // A file that several items load is shared, and so is a cause of all failures.
+                    if (!(exception.getCause() instanceof MalformedFileException malformed)
+                            || !malformed.getUris().stream().allMatch(malformedUris::add)
+                            || scatter.getNames().size() == 1) {
+                        throw exception;
+                    }
+                    templates.addFailedDefinition(
+                            scatter.getNames().get(itemIndex),
+                            String.valueOf(malformed.getMessage()));
+                    scatter.removeItem(itemIndex);
+                }
             }
             graph.setSharedNodes(scatter, templates.listSharedNodeIndexes());
             scatter.createTemplates =
@@ -124,6 +142,8 @@ final class JobScatters {
         for (int index = submitted.getScattersCount() - 1; index >= 0; index--) {
             Scatter plan = submitted.getScatters(index);
             GraphScatter<?, ?> scatter = graph.getScatters().get(index);
+            plan.getFailedDefinitionsList()
+                    .forEach(definition -> scatter.removeItem(definition.getItemIndex()));
             scatter.removeUnusedSelections(graph.findUsedNodeIndexes());
             graph.setSharedNodes(scatter, plan.getSharedNodeIndexesList());
             scatter.createTemplates =

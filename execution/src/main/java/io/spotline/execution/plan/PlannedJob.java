@@ -7,6 +7,7 @@ import io.spotline.execution.capture.BranchValues;
 import io.spotline.execution.capture.CapturedValues;
 import io.spotline.execution.capture.Readers;
 import io.spotline.execution.external.Dependencies;
+import io.spotline.execution.external.ExternalReads;
 import io.spotline.execution.external.ReadProbes;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.execution.task.BroadcastCache;
@@ -32,10 +33,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A job's stages with their code. User code runs with the job's context class loader. */
@@ -382,7 +385,15 @@ public final class PlannedJob implements LoadedJob {
                         broadcastCache);
         context.setSpecializer(specialization.selectSpecializer(stage, context));
         if (classLoader instanceof ReadProbes.Loader loader) {
-            loader.getExternalReads().recordTaskStart();
+            ExternalReads reads = loader.getExternalReads();
+            reads.recordTaskStart();
+            if (task.getMayExcludeBranch()) {
+                context.getFailureEvidence()
+                        .observeFunctions(
+                                () ->
+                                        selectReaders(TaskStages.getPlanIndex(task))
+                                                .flatMap(reads::findDoubt));
+            }
         }
         ClassLoader previousLoader = replaceContextClassLoader(classLoader);
         try {
@@ -409,14 +420,22 @@ public final class PlannedJob implements LoadedJob {
     }
 
     private Dependencies digestFunctionReads(int stageIndex) {
+        return classLoader instanceof ReadProbes.Loader loader
+                ? selectReaders(stageIndex)
+                        .map(loader.getExternalReads()::digestReads)
+                        .orElseGet(Dependencies::new)
+                : new Dependencies();
+    }
+
+    /** Returns empty if no function of the stage can read anything external. */
+    private Optional<Predicate<String>> selectReaders(int stageIndex) {
         List<String> readerNames =
                 stageGraph.getStageIdentitiesCount() == 0
                         ? List.of()
                         : stageGraph.getStageIdentities(stageIndex).getReaderNamesList();
-        return !readerNames.isEmpty() && classLoader instanceof ReadProbes.Loader loader
-                ? loader.getExternalReads()
-                        .digestReads(Readers.selectReaders(jobClass, readerNames))
-                : new Dependencies();
+        return readerNames.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Readers.selectReaders(jobClass, readerNames));
     }
 
     @Override

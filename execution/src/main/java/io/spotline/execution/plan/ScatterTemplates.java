@@ -3,6 +3,7 @@ package io.spotline.execution.plan;
 import io.spotline.protocol.message.Branch;
 import io.spotline.protocol.message.BranchDigests;
 import io.spotline.protocol.message.BranchShape;
+import io.spotline.protocol.message.FailedDefinition;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.Scatter;
 import io.spotline.protocol.message.ShapeStage;
@@ -21,7 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Reduces the plans of one scatter's branches to template stages, shapes and sources. */
 final class ScatterTemplates {
@@ -33,10 +35,17 @@ final class ScatterTemplates {
     /** These shapes refer to the ids of templates, and to the indexes of shared nodes. */
     private final Map<BranchShape, Integer> idsByShape = new LinkedHashMap<>();
 
-    private final Branch[] branches;
+    private final SortedMap<Integer, Branch> branchesByIndex = new TreeMap<>();
+    private final List<FailedDefinition> failedDefinitions = new ArrayList<>();
 
-    ScatterTemplates(int branchCount) {
-        branches = new Branch[branchCount];
+    /** Call in the order of the items, between the calls of {@link #setBranch}. */
+    void addFailedDefinition(String name, String message) {
+        failedDefinitions.add(
+                FailedDefinition.newBuilder()
+                        .setItemIndex(branchesByIndex.size())
+                        .setName(name)
+                        .setMessage("%.1000s".formatted(message))
+                        .build());
     }
 
     /** Replaces an earlier plan of the same item. */
@@ -73,13 +82,14 @@ final class ScatterTemplates {
                     "The branches of one scatter exceed the limit of %d different stages; give their operators and outputs the same names in all branches"
                             .formatted(MAX_TEMPLATE_COUNT));
         }
-        branches[itemIndex] =
+        branchesByIndex.put(
+                itemIndex,
                 Branch.newBuilder()
                         .setName(name)
                         .setShapeIndex(findId(idsByShape, shape.build()))
                         .addAllSources(indexesBySource.keySet())
                         .setDigests(digests)
-                        .build();
+                        .build());
     }
 
     private static <K> int findId(Map<K, Integer> idsByKey, K key) {
@@ -90,8 +100,8 @@ final class ScatterTemplates {
     private Map<Integer, BranchShape> findUsedShapes() {
         List<BranchShape> shapes = List.copyOf(idsByShape.keySet());
         Map<Integer, BranchShape> shapesById = new LinkedHashMap<>();
-        Stream.of(branches)
-                .filter(Objects::nonNull)
+        branchesByIndex
+                .values()
                 .forEach(
                         branch ->
                                 shapesById.put(
@@ -182,7 +192,7 @@ final class ScatterTemplates {
                                                                                 == InputKind
                                                                                         .INPUT_KIND_CONDITION))
                                                 .toList()));
-        for (Branch branch : branches) {
+        for (Branch branch : branchesByIndex.values()) {
             graph.addBranches(
                     branch.toBuilder()
                             .setShapeIndex(
@@ -191,7 +201,8 @@ final class ScatterTemplates {
         }
         graph.addScatters(
                 Scatter.newBuilder()
-                        .setBranchCount(branches.length)
+                        .setBranchCount(branchesByIndex.size())
+                        .addAllFailedDefinitions(failedDefinitions)
                         .setFirstTemplateIndex(firstIndex)
                         .setTemplateCount(templates.size())
                         .addAllSharedNodeIndexes(sharedNodeIndexes)

@@ -52,6 +52,10 @@ final class SharedSideFiles {
         sharedNodes.add(node);
     }
 
+    void removeOwner(Owner owner) {
+        ownersBySources.values().removeIf(owner::equals);
+    }
+
     boolean isShared(Node node) {
         return sharedNodes.contains(node);
     }

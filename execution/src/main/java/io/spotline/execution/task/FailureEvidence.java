@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * What the commands of a branch's task have observed of the machine. A fault that a command ignores
@@ -18,9 +19,15 @@ public final class FailureEvidence {
     private final TaskContext task;
     private final Map<OperatorKey, FaultLog> lastLogsByOperator = new LinkedHashMap<>();
     private Optional<String> earlierDoubt = Optional.empty();
+    private Supplier<Optional<String>> findFunctionDoubt = Optional::empty;
 
     FailureEvidence(TaskContext task) {
         this.task = task;
+    }
+
+    /** Call before the task runs a function, if the reads of its job are observed. */
+    public synchronized void observeFunctions(Supplier<Optional<String>> findFunctionDoubt) {
+        this.findFunctionDoubt = findFunctionDoubt;
     }
 
     /** Call for each process that the task starts or takes over. */
@@ -35,14 +42,16 @@ public final class FailureEvidence {
 
     /** Returns what else than the task's input or code can have made it fail. */
     synchronized Optional<String> findDoubt() {
-        return earlierDoubt.or(
-                () ->
-                        lastLogsByOperator.entrySet().stream()
-                                .flatMap(
-                                        entry ->
-                                                findDoubt(entry.getKey(), entry.getValue())
-                                                        .stream())
-                                .findFirst());
+        return earlierDoubt
+                .or(
+                        () ->
+                                lastLogsByOperator.entrySet().stream()
+                                        .flatMap(
+                                                entry ->
+                                                        findDoubt(entry.getKey(), entry.getValue())
+                                                                .stream())
+                                        .findFirst())
+                .or(findFunctionDoubt);
     }
 
     private Optional<String> findDoubt(OperatorKey key, FaultLog log) {

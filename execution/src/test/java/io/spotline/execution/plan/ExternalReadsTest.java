@@ -1,22 +1,33 @@
 package io.spotline.execution.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.execution.JobJars;
+import io.spotline.execution.RandomlyDividedJob;
 import io.spotline.execution.RecordingJob;
 import io.spotline.execution.TestJobs;
 import io.spotline.execution.external.DependencyDigester;
 import io.spotline.execution.loader.LoadedJob;
+import io.spotline.execution.local.LocalRunner;
+import io.spotline.format.partition.Compression;
 import io.spotline.protocol.message.DependencyRecord;
+import io.spotline.protocol.message.JobStart;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a task reports about the files and variables that its functions read by themselves. */
@@ -232,6 +243,41 @@ class ExternalReadsTest {
                 .containsExactly("CONTENT:" + file);
     }
 
+    /** The function runs {@code statement} for each branch, and then throws in the second one. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '#',
+            value = {
+                "Files.readString(Path.of(FILE)); # true",
+                "new java.net.Socket().close(); # false",
+                "java.nio.channels.SocketChannel.open().close(); # false",
+                "Files.readString(Path.of(FILE)); Files.writeString(Path.of(FILE), \"\"); # false"
+            })
+    void excludesNoBranchWhoseFunctionUsesAServerOrAChangedFile(
+            String statement, boolean isExcluded) throws Exception {
+        String definition =
+                """
+                pipeline.scatter(List.of("intact", "failing"), name -> name, Integer.class, name ->
+                        pipeline.range(1).map(Integer.class, row -> {
+                            callUnchecked(() -> { %s return 0; });
+                            return Integer.parseInt(name.equals("intact") ? "1" : "");
+                        })).writeText("out", String::valueOf);
+                """
+                        .formatted(statement);
+        LocalRunner.Options options =
+                new LocalRunner.Options(1, 64 << 20, Compression.NONE).withMaxFailedBranchCount(1);
+        try (LoadedJob job = loadJob(definition)) {
+            ThrowingCallable runJob =
+                    () -> LocalRunner.runJob(job, options, directory.resolve("output"));
+
+            if (isExcluded) {
+                assertThatNoException().isThrownBy(runJob);
+            } else {
+                assertThatThrownBy(runJob).hasMessageContaining("The branch is not excluded");
+            }
+        }
+    }
+
     private Reads recordReads(String lambdaBody) throws Exception {
         return runJob(
                         "pipeline.range(1).writeText(\"out\", row -> \"\" + callUnchecked(() -> %s));"
@@ -246,8 +292,27 @@ class ExternalReadsTest {
                         MEMBERS + "static final String FILE = \"EDIT\";",
                         definition,
                         file.toString());
-        return JobLoader.loadSubmittedJob(
-                jar, JobJars.createJobStart(jar, "org.example.Edited", Map.of()));
+        JobStart start = JobJars.createJobStart(jar, "org.example.Edited", Map.of());
+        if (start.getGraph().getBranchesCount() == 0) {
+            return JobLoader.loadSubmittedJob(jar, start);
+        }
+        StageGraph graph;
+        try (ObjectStore store = ObjectStores.createDefault();
+                LoadedJob job =
+                        JobLoader.loadJob(
+                                jar,
+                                "org.example.Edited",
+                                new DefinitionContext.Client(Map.of(), store, true))) {
+            graph = job.getStageGraph();
+        }
+        // A worker's graph has no branches.
+        return new RandomlyDividedJob(
+                JobLoader.loadSubmittedJob(jar, start.toBuilder().setGraph(graph).build()), 0) {
+            @Override
+            public StageGraph getStageGraph() {
+                return graph;
+            }
+        };
     }
 
     /** Returns the reads of each partition that has records. */

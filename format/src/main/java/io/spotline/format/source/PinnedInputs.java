@@ -80,7 +80,12 @@ public final class PinnedInputs {
         List<T> records = new ArrayList<>();
         try {
             SourceReader.readPinnedFiles(getFiles(glob), format, records::add);
-        } catch (MalformedRecordException | IOException exception) {
+        } catch (MalformedRecordException exception) {
+            throw new MalformedFileException(
+                    String.valueOf(exception.getMessage()),
+                    getFiles(glob).stream().map(PinnedFile::getUri).toList(),
+                    exception);
+        } catch (IOException exception) {
             throw new IllegalArgumentException(exception.getMessage(), exception);
         }
         loadedRecordsByGlob.put(glob, records);
@@ -145,9 +150,16 @@ public final class PinnedInputs {
     public Map<String, List<String>> loadHeaders(String glob, HeaderFormat<?> format) {
         Loader loader =
                 (source, objects) -> {
-                    ByteString content =
-                            PinnedHeaders.encodeHeaders(
-                                    source, convertToSplits(source, objects), format);
+                    List<InputSplit> splits = convertToSplits(source, objects);
+                    ByteString content;
+                    try {
+                        content = PinnedHeaders.encodeHeaders(source, splits, format);
+                    } catch (MalformedRecordException exception) {
+                        throw new MalformedFileException(
+                                describeLoadFailure(glob, exception),
+                                objects.stream().map(ObjectInfo::logicalUri).toList(),
+                                exception);
+                    }
                     reserveBytes(glob, content.size(), "load the headers of fewer files");
                     return List.of(
                             PinnedFile.newBuilder().setUri(glob).setContent(content).build());
@@ -287,8 +299,11 @@ public final class PinnedInputs {
                     .addAllFiles(loader.loadFiles(store, objects))
                     .build();
         } catch (MalformedRecordException | IOException exception) {
-            throw new IllegalArgumentException(
-                    "Cannot load glob=" + glob + ": " + exception.getMessage(), exception);
+            throw new IllegalArgumentException(describeLoadFailure(glob, exception), exception);
         }
+    }
+
+    private static String describeLoadFailure(String glob, Exception exception) {
+        return "Cannot load glob=" + glob + ": " + exception.getMessage();
     }
 }

@@ -1,6 +1,7 @@
 package io.spotline.scheduler.accounting;
 
 import io.spotline.plan.ConditionalStages;
+import io.spotline.plan.ExcludedItems;
 import io.spotline.protocol.message.BranchCounts;
 import io.spotline.protocol.message.JobReport;
 import io.spotline.protocol.message.ShapeStage;
@@ -31,6 +32,7 @@ final class BranchReports {
                 .setRunningCount(job.branches.getRunningBranches().size())
                 .setCompletedCount(
                         job.branches.getEndedBranches().size()
+                                + ExcludedItems.countFailedDefinitions(job.submission.getGraph())
                                 - job.branches.getFailures().size()
                                 + job.cache.hits.getCount())
                 .setFailedCount(job.branches.getFailures().size())

@@ -72,7 +72,13 @@ public final class JobReports {
                 .getPlanStages()
                 .forEach(stage -> report.addStages(createStageReport(stage, nowMicros)));
         BranchReports.addBranches(job, report, stage -> createStageReport(stage, nowMicros));
-        for (StageReport stage : report.getStagesList()) {
+        for (int index = 0; index < report.getStagesCount(); index++) {
+            StageReport stage = report.getStages(index);
+            if (job.branches.isUnused(job.stages.get(index))) {
+                report.setRejectedRecordCount(
+                        report.getRejectedRecordCount() - stage.getRejectedRecordCount());
+                continue;
+            }
             stage.getCountersMap()
                     .forEach(
                             (name, value) ->

@@ -1,14 +1,18 @@
 package io.spotline.scheduler.model;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.spotline.plan.ConditionalStages;
 import io.spotline.plan.Gathers;
 import io.spotline.plan.Positions;
 import io.spotline.plan.SideFileStages;
 import io.spotline.plan.StageLayouts;
 import io.spotline.plan.StageLookup;
+import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.InputKind;
 import io.spotline.protocol.message.InputRange;
 import io.spotline.protocol.message.PositionRange;
+import io.spotline.protocol.message.StageCompleted;
 import io.spotline.protocol.message.StageInput;
 import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.TaskSpec;
@@ -111,8 +115,32 @@ public final class InputEdges {
     public StageLayout chooseLayout() {
         return stage.plan.hasGather()
                 ? Gathers.chooseLayout(
-                        stage.plan, createShapes(edges), createShapes(gatheredEdges.values()))
+                                stage.plan,
+                                createShapes(edges),
+                                createShapes(gatheredEdges.values()))
+                        .toBuilder()
+                        .setGatheredDigest(digestGatheredData())
+                        .build()
                 : StageLayouts.chooseLayout(stage.plan, createShapes(edges));
+    }
+
+    /**
+     * Requires that the branches have ended. A hit has the digest of the branch that it replaces.
+     */
+    public long digestGatheredData() {
+        HashStream64 hash = Hashing.xxh3_64().hashStream();
+        for (Edge edge : gatheredEdges.values()) {
+            StageCompleted completion =
+                    edge.producer.isUnused()
+                            ? StageCompleted.getDefaultInstance()
+                            : edge.producer.loader.readCompletion();
+            hash.putInt(completion.getDigestsCount());
+            for (int row = 0; row < completion.getDigestsCount(); row++) {
+                hash.putInt(RetainedResults.getTaskIndex(completion, row))
+                        .putLong(completion.getDigests(row));
+            }
+        }
+        return hash.getAsLong() | 1;
     }
 
     private static List<StageLayouts.InputShape> createShapes(Collection<Edge> inputEdges) {

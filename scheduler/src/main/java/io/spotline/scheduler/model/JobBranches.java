@@ -2,6 +2,7 @@ package io.spotline.scheduler.model;
 
 import io.spotline.plan.BranchPlans;
 import io.spotline.plan.ConditionalStages;
+import io.spotline.plan.ExcludedItems;
 import io.spotline.protocol.CacheEntries;
 import io.spotline.protocol.message.BranchLookup;
 import io.spotline.protocol.message.BranchShape;
@@ -40,6 +41,9 @@ public final class JobBranches {
     private final Set<BranchRun> runningBranches = new LinkedHashSet<>();
     private final List<BranchRun> endedBranches = new ArrayList<>();
     private final SortedMap<Integer, Failure> failuresByBranchIndex = new TreeMap<>();
+
+    /** Null until it is needed after the last failure. */
+    private @Nullable BitSet unusedStageIndexes;
 
     JobBranches(JobRun job, List<StageRun> planStages) {
         this.job = job;
@@ -293,14 +297,24 @@ public final class JobBranches {
         endBranch(branch);
     }
 
-    /** Returns the failures whose records have been applied, in the order of the items. */
+    /** Returns the failures of definitions and of applied records, in the order of the items. */
     public Collection<Failure> getFailures() {
-        return Collections.unmodifiableCollection(failuresByBranchIndex.values());
+        return ExcludedItems.listFailures(graph, failuresByBranchIndex);
     }
 
-    /** Returns the number of branches that are failing or have failed. */
+    /** Returns whether only failed branches read {@code stage}, directly or through others. */
+    public boolean isUnused(StageRun stage) {
+        if (unusedStageIndexes == null) {
+            unusedStageIndexes =
+                    ExcludedItems.findUnusedStages(graph, plans, failuresByBranchIndex.keySet());
+        }
+        return unusedStageIndexes.get(stage.index);
+    }
+
+    /** Returns the number of items whose branches or definitions are failing or have failed. */
     public int countExcludedBranches() {
-        return scatters.stream().mapToInt(scatter -> scatter.excludedCount).sum();
+        return scatters.stream().mapToInt(scatter -> scatter.excludedCount).sum()
+                + ExcludedItems.countFailedDefinitions(graph);
     }
 
     /** Returns whether the job can continue without the branch of {@code stage}, if it has one. */
@@ -332,6 +346,7 @@ public final class JobBranches {
         markFailing(branch);
         branch.state = BranchRun.State.FAILED;
         failuresByBranchIndex.put(branch.index, failure);
+        unusedStageIndexes = null;
         for (StageRun stage : branch.stages) {
             job.removeIncompleteStage(stage);
             branch.scatter.unresolvedSlotCount -= stage.isResolved() ? 0 : countInitialSlots(stage);
@@ -360,13 +375,15 @@ public final class JobBranches {
 
     /**
      * Returns whether {@code stage} gathers a dataset of branches of which some have not ended or
-     * lack the checkpoints for their cache entries.
+     * lack the checkpoints for their cache entries, or whether its reuse depends on their results.
      */
     public boolean isAwaitedBy(StageRun stage) {
-        if (!stage.plan.hasGather()) {
-            return false;
-        }
-        ScatterRun scatter = scatters.get(stage.plan.getGather().getScatterIndex());
-        return !scatter.hasEnded() || job.cache.isUploading(scatter);
+        return job.reuse.isUndecided(stage.index)
+                || (stage.plan.hasGather()
+                        && !isGatherable(scatters.get(stage.plan.getGather().getScatterIndex())));
+    }
+
+    public boolean isGatherable(ScatterRun scatter) {
+        return scatter.hasEnded() && !job.cache.isUploading(scatter);
     }
 }

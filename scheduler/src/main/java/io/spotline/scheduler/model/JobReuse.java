@@ -3,26 +3,39 @@ package io.spotline.scheduler.model;
 import io.spotline.plan.Resumptions;
 import io.spotline.protocol.RetainedResults;
 import io.spotline.protocol.message.DependencyChanges;
+import io.spotline.protocol.message.DependencySummary;
 import io.spotline.protocol.message.JobSubmitted;
 import io.spotline.protocol.message.Resumption;
 import io.spotline.protocol.message.ReuseOrder;
 import io.spotline.protocol.message.Stage;
 import io.spotline.protocol.message.StageCompleted;
+import io.spotline.protocol.message.StageLayout;
 import io.spotline.protocol.message.StageResult;
 import io.spotline.protocol.message.StageReuse;
 import io.spotline.protocol.message.StoredFiles;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What a job takes over from the job that it resumes, and from its cache. */
 public final class JobReuse {
     private final JobSubmitted submission;
-    private Resumption resumption = Resumption.getDefaultInstance();
+    private Resumption resumption;
     private final Map<Integer, StageReuse> cachedStagesByIndex = new HashMap<>();
+
+    /** See {@link Resumptions#computeRounds}. */
+    private final int[] roundsByStageIndex;
+
+    private final Map<Integer, String> differencesByStageIndex = new HashMap<>();
+
+    /** The stages that are reused unless the record of their round excludes them. */
+    private final BitSet undecidedIndexes = new BitSet();
 
     /** The reused stages that have tasks, ascending. */
     public List<Integer> stageIndexes = List.of();
@@ -34,7 +47,7 @@ public final class JobReuse {
     public long originalComputeMicros;
 
     /**
-     * Whether the job waits for the {@code dependency_changes} record of its stages. Until then it
+     * Whether the job waits for the {@code dependency_changes} record of round 0. Until then it
      * reuses nothing.
      */
     public boolean isAwaitingDependencies;
@@ -56,14 +69,62 @@ public final class JobReuse {
 
     JobReuse(JobSubmitted submission) {
         this.submission = submission;
-        isAwaitingDependencies =
-                !Resumptions.listDependencies(submission.getResumption()).isEmpty();
+        resumption = submission.getResumption();
+        roundsByStageIndex =
+                submission.hasResumption()
+                        ? Resumptions.computeRounds(submission.getGraph())
+                        : new int[0];
+        for (int index = 0; index < resumption.getStagesCount(); index++) {
+            undecidedIndexes.set(index, resumption.getStages(index).hasResult());
+        }
+        isAwaitingDependencies = !listDependencies(0, Map.of()).isEmpty();
     }
 
-    /** Fixes the reused stages. */
-    public void applyChanges(DependencyChanges changes) {
+    public boolean isUndecided(int stageIndex) {
+        return undecidedIndexes.get(stageIndex);
+    }
+
+    /** Returns the first round that has yet to decide a stage. */
+    public OptionalInt findNextRound() {
+        return undecidedIndexes.stream().map(index -> roundsByStageIndex[index]).min();
+    }
+
+    /** Returns the layouts that the undecided stages of {@code round} had, by their indexes. */
+    public Map<Integer, StageLayout> listLayouts(int round) {
+        return undecidedIndexes.stream()
+                .filter(index -> roundsByStageIndex[index] == round)
+                .boxed()
+                .collect(
+                        Collectors.toMap(
+                                index -> index,
+                                index -> resumption.getStages(index).getResult().getLayout()));
+    }
+
+    /** Returns what a worker must confirm in {@code round}, beside the {@code knownDifferences}. */
+    public Map<Integer, DependencySummary> listDependencies(
+            int round, Map<Integer, String> knownDifferences) {
+        Map<Integer, String> differences = new HashMap<>(differencesByStageIndex);
+        differences.putAll(knownDifferences);
+        Map<Integer, DependencySummary> summaries =
+                Resumptions.listDependencies(Resumptions.applyChanges(submission, differences));
+        summaries.keySet().removeIf(index -> roundsByStageIndex[index] != round);
+        return summaries;
+    }
+
+    /** Fixes the reuse of the stages in the round of {@code changes}. Returns the decided ones. */
+    public List<Integer> applyChanges(DependencyChanges changes) {
         isAwaitingDependencies = false;
-        resumption = Resumptions.applyChanges(submission, changes);
+        differencesByStageIndex.putAll(changes.getDifferencesByStageIndexMap());
+        resumption = Resumptions.applyChanges(submission, differencesByStageIndex);
+        List<Integer> decidedIndexes =
+                undecidedIndexes.stream()
+                        .filter(
+                                index ->
+                                        roundsByStageIndex[index] <= Resumptions.findRound(changes)
+                                                || !resumption.getStages(index).hasResult())
+                        .boxed()
+                        .toList();
+        decidedIndexes.forEach(undecidedIndexes::clear);
         stageIndexes =
                 IntStream.range(0, resumption.getStagesCount())
                         .filter(index -> getStage(index).getResult().hasCompletion())
@@ -76,6 +137,7 @@ public final class JobReuse {
                     submission.getGraph().getStages(index),
                     getStage(index).getResult().getCompletion());
         }
+        return decidedIndexes;
     }
 
     private void addComputeMicros(Stage plan, StageCompleted completion) {
@@ -86,6 +148,12 @@ public final class JobReuse {
     }
 
     public StageReuse getStage(int stageIndex) {
+        if (isUndecided(stageIndex)) {
+            return Resumptions.createRerun(
+                    roundsByStageIndex[stageIndex] == 0
+                            ? "the workers have not yet checked the recorded dependencies"
+                            : "it is reused if the branches give the same records, which is not known yet");
+        }
         return stageIndex < resumption.getStagesCount()
                 ? resumption.getStages(stageIndex)
                 : cachedStagesByIndex.getOrDefault(stageIndex, StageReuse.getDefaultInstance());
@@ -97,9 +165,13 @@ public final class JobReuse {
     }
 
     ReuseOrder createOrder() {
+        return createOrder(stageIndexes);
+    }
+
+    public ReuseOrder createOrder(List<Integer> indexes) {
         ReuseOrder.Builder order =
                 ReuseOrder.newBuilder().setSourceJobId(resumption.getSourceJobId());
-        for (int index : stageIndexes) {
+        for (int index : indexes) {
             order.addStageIndexes(index)
                     .addSourceStageIndexes(getStage(index).getSourceStageIndex());
         }
@@ -116,12 +188,6 @@ public final class JobReuse {
 
     /** Returns how the reuse of a stage has been checked, or why the stage is not reused. */
     public String describeStage(int stageIndex) {
-        if (isAwaitingDependencies && stageIndex < submission.getResumption().getStagesCount()) {
-            StageReuse planned = submission.getResumption().getStages(stageIndex);
-            return planned.hasResult()
-                    ? "the workers have not yet checked the recorded dependencies"
-                    : planned.getReason();
-        }
         StageReuse stage = getStage(stageIndex);
         if (!stage.hasResult()) {
             return stage.getReason();

@@ -132,7 +132,7 @@ public final class StageRun {
 
     /** Returns whether the stage's condition is complete and does not hold. */
     public boolean isSkippable() {
-        if (!ConditionalStages.isConditional(plan)) {
+        if (!ConditionalStages.isConditional(plan) || job.reuse.isUndecided(index)) {
             return false;
         }
         StageRun table = job.stages.get(plan.getInputsList().getLast().getStageIndex());

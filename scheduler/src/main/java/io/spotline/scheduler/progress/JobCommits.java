@@ -37,7 +37,7 @@ final class JobCommits {
     static boolean isAccepted(StageRun stage) {
         BranchRun branch = stage.branch;
         if (branch == null) {
-            return !stage.plan.getIsTemplate();
+            return !stage.plan.getIsTemplate() && !stage.job.branches.isUnused(stage);
         }
         return branch.isCached()
                 ? !stage.job.cache.hits.isDamaged(branch.index)

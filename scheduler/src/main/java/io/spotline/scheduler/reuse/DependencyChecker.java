@@ -9,6 +9,8 @@ import io.spotline.scheduler.model.Fleet;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.Outages;
 import io.spotline.scheduler.model.Outbox;
+import io.spotline.scheduler.model.ScatterRun;
+import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.model.WorkerState;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,9 +22,10 @@ import java.util.function.Supplier;
 
 /**
  * Finds the recorded dependencies that no worker has which could run their stages: those of a
- * resumed job before it reuses any stage, and those of a scatter's cache entries once its branches
- * could start. A check can read many files, so it asks one worker, and then twice as many for each
- * round that leaves a dependency unconfirmed, or one for each environment that is still missing.
+ * resumed job's stages before it reuses them, and those of a scatter's cache entries once its
+ * branches could start. A check can read many files, so it asks one worker, and then twice as many
+ * for each round that leaves a dependency unconfirmed, or one for each environment that is still
+ * missing.
  */
 final class DependencyChecker {
     private static final long ROUND_TIMEOUT_MICROS = 10_000_000;
@@ -41,6 +44,7 @@ final class DependencyChecker {
 
     private static final class Check {
         final UnconfirmedDependencies dependencies;
+        final Map<Integer, String> knownDifferences;
         final Set<WorkerState> askedWorkers = new LinkedHashSet<>();
         final Set<WorkerState> awaitedWorkers = new LinkedHashSet<>();
         final Map<String, Integer> lossCountsByMachineId = new HashMap<>();
@@ -49,7 +53,11 @@ final class DependencyChecker {
         long answeredMicros = Long.MAX_VALUE;
         boolean isProposed;
 
-        Check(UnconfirmedDependencies dependencies, long nowMicros) {
+        Check(
+                UnconfirmedDependencies dependencies,
+                Map<Integer, String> knownDifferences,
+                long nowMicros) {
+            this.knownDifferences = knownDifferences;
             this.dependencies = dependencies;
             waitStartMicros = nowMicros;
         }
@@ -95,42 +103,88 @@ final class DependencyChecker {
         if (job.isEnding) {
             return;
         }
-        if (job.reuse.isAwaitingDependencies) {
-            advanceCheck(job, Resumptions.NO_SCATTER_INDEX, () -> listStageGroups(job));
-        }
+        job.reuse
+                .findNextRound()
+                .ifPresent(
+                        round -> {
+                            if (round == 0 || canGather(job, round - 1)) {
+                                advanceCheck(
+                                        job,
+                                        Resumptions.encodeRound(round),
+                                        () -> createStageCheck(job, round));
+                            }
+                        });
         job.cache
                 .dependencies
                 .getAwaitedGroupsByScatterIndex()
-                .forEach((scatterIndex, groups) -> advanceCheck(job, scatterIndex, () -> groups));
+                .forEach(
+                        (scatterIndex, groups) ->
+                                advanceCheck(
+                                        job,
+                                        scatterIndex,
+                                        () -> createCheck(job, scatterIndex, groups, Map.of())));
     }
 
-    private static List<DependencyGroup> listStageGroups(JobRun job) {
-        return Resumptions.listDependencies(job.submission.getResumption()).entrySet().stream()
-                .map(
-                        entry ->
-                                new DependencyGroup(
-                                        List.of(job.stages.get(entry.getKey())),
-                                        Map.of(entry.getKey(), entry.getValue())))
-                .toList();
+    private static boolean canGather(JobRun job, int scatterIndex) {
+        ScatterRun scatter = job.branches.getScatters().get(scatterIndex);
+        return job.branches.isGatherable(scatter)
+                && scatter.gatherStages.stream()
+                        .flatMap(stage -> stage.inputs.stream())
+                        .allMatch(input -> input.branch == null || input.isReadable());
     }
 
-    private void advanceCheck(
-            JobRun job, int scatterIndex, Supplier<List<DependencyGroup>> listGroups) {
+    private Check createCheck(
+            JobRun job,
+            int scatterIndex,
+            List<DependencyGroup> groups,
+            Map<Integer, String> knownDifferences) {
+        return new Check(
+                new UnconfirmedDependencies(job.id, scatterIndex, groups),
+                knownDifferences,
+                outbox.getNowMicros());
+    }
+
+    private Check createStageCheck(JobRun job, int round) {
+        Map<Integer, String> differences = new HashMap<>();
+        job.reuse
+                .listLayouts(round)
+                .forEach(
+                        (index, layout) -> {
+                            StageRun stage = job.stages.get(index);
+                            // A stage that was skipped has read nothing.
+                            if (stage.plan.hasGather()
+                                    && (layout.getTaskCount() > 0
+                                            || layout.getGatheredDigest() != 0)
+                                    && layout.getGatheredDigest()
+                                            != stage.inputEdges.digestGatheredData()) {
+                                differences.put(index, "the branches have given other partitions");
+                            }
+                        });
+        List<DependencyGroup> groups =
+                job.reuse.listDependencies(round, differences).entrySet().stream()
+                        .map(
+                                entry ->
+                                        new DependencyGroup(
+                                                List.of(job.stages.get(entry.getKey())),
+                                                Map.of(entry.getKey(), entry.getValue())))
+                        .toList();
+        return createCheck(job, Resumptions.encodeRound(round), groups, differences);
+    }
+
+    private void advanceCheck(JobRun job, int scatterIndex, Supplier<Check> createCheck) {
         Check check =
                 checksByKey.computeIfAbsent(
-                        new CheckKey(job, scatterIndex),
-                        _ ->
-                                new Check(
-                                        new UnconfirmedDependencies(
-                                                job.id, scatterIndex, listGroups.get()),
-                                        outbox.getNowMicros()));
+                        new CheckKey(job, scatterIndex), _ -> createCheck.get());
         check.dependencies.streamStages().forEach(job.reuse.unconfirmedStages::add);
         if (!check.isProposed && (check.dependencies.isEmpty() || !awaitsWorkers(job, check))) {
             check.isProposed = true;
             outbox.proposeRecord(
                     job.id,
                     MetadataRecord.newBuilder()
-                            .setDependencyChanges(check.dependencies.createRecord()));
+                            .setDependencyChanges(
+                                    check.dependencies.createRecord().toBuilder()
+                                            .putAllDifferencesByStageIndex(
+                                                    check.knownDifferences)));
         }
     }
 
@@ -164,6 +218,8 @@ final class DependencyChecker {
     /** Returns whether the job's {@code define} probably crashes the workers. */
     private boolean removeLostWorkers(JobRun job, Check check) {
         boolean isCrashing = false;
+        // A worker that was asked earlier and is still alive shows that the job can be loaded.
+        boolean hasSurvivor = false;
         for (WorkerState worker : List.copyOf(check.awaitedWorkers)) {
             if (!worker.canLoadJob(job)) {
                 // It refuses the job without a reply, and can be asked again in another JVM.
@@ -173,7 +229,10 @@ final class DependencyChecker {
                 check.awaitedWorkers.remove(worker);
                 isCrashing |=
                         check.lossCountsByMachineId.merge(worker.machineId, 1, Integer::sum)
-                                >= MAX_LOSS_COUNT_PER_MACHINE;
+                                        >= MAX_LOSS_COUNT_PER_MACHINE
+                                && !hasSurvivor;
+            } else {
+                hasSurvivor = true;
             }
         }
         return isCrashing;

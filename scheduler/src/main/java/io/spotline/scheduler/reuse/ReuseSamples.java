@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /** Chooses the partitions of reused stages that are computed again to check them. */
 final class ReuseSamples {
@@ -34,16 +35,25 @@ final class ReuseSamples {
     private ReuseSamples() {}
 
     /**
-     * Returns the cheapest partition with records of each stage that fits in the budget. The stages
-     * whose samples are the smallest part of their work go first.
+     * Returns the cheapest partition with records of each given stage that fits in the budget. The
+     * stages whose samples are the smallest part of their work go first.
      */
-    static List<Partition> chooseSamples(JobRun job) {
+    static List<Partition> chooseSamples(JobRun job, List<Integer> stageIndexes) {
         ReuseSamples samples = new ReuseSamples();
         List<Candidate> candidates = new ArrayList<>();
+        Set<Integer> selectedIndexes = Set.copyOf(stageIndexes);
+        long computeMicros = 0;
         for (int stageIndex : job.reuse.stageIndexes) {
             StageRun stage = job.stages.get(stageIndex);
-            if (!stage.isSink()) {
-                samples.estimateStage(stage).ifPresent(candidates::add);
+            Optional<Candidate> candidate =
+                    stage.isSink() ? Optional.empty() : samples.estimateStage(stage);
+            if (selectedIndexes.contains(stageIndex)) {
+                candidate.ifPresent(candidates::add);
+                computeMicros +=
+                        stage.demand.coreCount()
+                                * stage.partitions.stream()
+                                        .mapToLong(partition -> partition.computeMicros)
+                                        .sum();
             }
         }
         candidates.sort(
@@ -56,8 +66,7 @@ final class ReuseSamples {
                                                                 .stage
                                                                 .results
                                                                 .computeMicros)));
-        double budgetMicros =
-                Math.max(MIN_BUDGET_MICROS, BUDGET_FRACTION * job.reuse.computeMicros);
+        double budgetMicros = Math.max(MIN_BUDGET_MICROS, BUDGET_FRACTION * computeMicros);
         List<Partition> chosen = new ArrayList<>();
         for (Candidate candidate : candidates) {
             if (candidate.costMicros() <= budgetMicros) {
@@ -82,7 +91,10 @@ final class ReuseSamples {
                             + (double) stage.demand.coreCount() * partition.computeMicros
                             + TASK_OVERHEAD_MICROS;
             for (Partition input : stage.inputEdges.findNarrowPartitions(partition.task)) {
-                rebuildMicros += getCosts(input.stage)[input.index];
+                rebuildMicros +=
+                        input.stage.branch == null
+                                ? getCosts(input.stage)[input.index]
+                                : estimateGatheredCost(input);
             }
             if (partition.isRestorable() && !partition.isAvailable() && stage.isRetained()) {
                 // The first runs restore the frontier anyway.
@@ -101,6 +113,16 @@ final class ReuseSamples {
         }
         availabilityCostsByStage.put(stage, costs);
         return Optional.ofNullable(cheapest);
+    }
+
+    /** A lost partition can need its whole branch. */
+    private static double estimateGatheredCost(Partition input) {
+        if (input.isAvailable()) {
+            return 0;
+        }
+        return input.isRestorable()
+                ? (double) input.storedBytes / RESTORED_BYTES_PER_MICROSECOND
+                : Double.POSITIVE_INFINITY;
     }
 
     private double[] getCosts(StageRun stage) {

@@ -25,16 +25,19 @@ import io.spotline.scheduler.progress.JobProgress;
 import io.spotline.scheduler.progress.PartitionCatalog;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import io.spotline.scheduler.transfer.StoreCopier;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
  * Gives a resumed job its reused stages as completed ones, collects their files from the workers,
  * and checks their samples. From then on they are ordinary stages: a file that is absent is
- * restored or rebuilt, and must have its digest.
+ * restored or rebuilt, and must have its digest. This is repeated for the stages after each
+ * scatter, in {@linkplain Resumptions#computeRounds rounds}.
  */
 public final class StageReuser implements JobListener {
     /** After the first worker's reply, the others are awaited for this long. */
@@ -42,6 +45,10 @@ public final class StageReuser implements JobListener {
 
     private static final class Check {
         final Set<WorkerState> repliedWorkers = new HashSet<>();
+
+        /** The stages whose files the job awaits. */
+        final List<Integer> newStageIndexes = new ArrayList<>();
+
         final Set<Partition> pendingSamples = new LinkedHashSet<>();
         final ReuseChecked.Builder record = ReuseChecked.newBuilder();
         long deadlineMicros = Long.MAX_VALUE;
@@ -99,23 +106,43 @@ public final class StageReuser implements JobListener {
     public void applyDependencyChanges(JobRun job, DependencyChanges record) {
         dependencies.removeCheck(job, record.getScatterIndex());
         job.cache.dependencies.applyChanges(record);
-        if (job.reuse.isAwaitingDependencies && Resumptions.concernsStages(record)) {
-            dependencies.removeJob(job);
-            adoptStages(job, record);
-            JobStart start = job.createJobStart();
+        if (Resumptions.findRound(record) > 0
+                || (Resumptions.findRound(record) == 0 && job.reuse.isAwaitingDependencies)) {
+            // A record of release 0.5.0 has no scatter_index.
+            dependencies.removeCheck(job, Resumptions.encodeRound(0));
+            List<Integer> stageIndexes = adoptStages(job, record);
+            JobStart start =
+                    job.createJobStart().toBuilder()
+                            .setReuseOrder(job.reuse.createOrder(stageIndexes))
+                            .build();
             fleet.getWorkers().forEach(worker -> outbox.getMessage(worker).addStartedJobs(start));
         }
     }
 
-    /** Applies the results of the unchanged stages as if they were the job's own records. */
-    private void adoptStages(JobRun job, DependencyChanges changes) {
-        job.reuse.applyChanges(changes);
-        job.reuse.isAwaitingFiles = !job.reuse.stageIndexes.isEmpty();
-        job.reuse.isUnchecked = job.reuse.isAwaitingFiles;
-        job.stages.forEach(this::adoptStage);
-        if (job.reuse.isAwaitingFiles) {
-            checksByJob.put(job, new Check());
+    /**
+     * Applies the results of a round's unchanged stages as if they were the job's own records.
+     * Returns those that have tasks.
+     */
+    private List<Integer> adoptStages(JobRun job, DependencyChanges changes) {
+        List<Integer> stageIndexes = new ArrayList<>();
+        for (int index : job.reuse.applyChanges(changes)) {
+            StageRun stage = job.stages.get(index);
+            adoptStage(stage);
+            job.advancedStages.add(stage);
+            if (job.reuse.getStage(index).getResult().hasCompletion()) {
+                stageIndexes.add(index);
+            }
         }
+        if (!stageIndexes.isEmpty()) {
+            Check check = checksByJob.computeIfAbsent(job, _ -> new Check());
+            check.newStageIndexes.addAll(stageIndexes);
+            check.repliedWorkers.clear();
+            check.deadlineMicros = Long.MAX_VALUE;
+            job.reuse.isUnchecked = true;
+        }
+        Check check = checksByJob.get(job);
+        job.reuse.isAwaitingFiles = check != null && !check.newStageIndexes.isEmpty();
+        return stageIndexes;
     }
 
     void adoptStage(StageRun stage) {
@@ -216,16 +243,17 @@ public final class StageReuser implements JobListener {
         // A copy that was on its way must not take the place of the rebuild.
         check.pendingSamples.forEach(catalog::deleteFile);
         lineage.propagateChanges();
-        if (check.pendingSamples.isEmpty() && job.reuse.isUnchecked && !job.isEnding) {
+        boolean hasEnded = check.pendingSamples.isEmpty() && job.reuse.findNextRound().isEmpty();
+        if (hasEnded && job.reuse.isUnchecked && !job.isEnding) {
             applyCheck(job, check.record.build());
             outbox.proposeRecord(job.id, MetadataRecord.newBuilder().setReuseChecked(check.record));
         }
-        return check.pendingSamples.isEmpty();
+        return hasEnded;
     }
 
     private void startJob(JobRun job, Check check) {
         job.reuse.isAwaitingFiles = false;
-        for (int stageIndex : job.reuse.stageIndexes) {
+        for (int stageIndex : check.newStageIndexes) {
             StageRun stage = job.stages.get(stageIndex);
             StageResult result = job.reuse.getStage(stageIndex).getResult();
             if (result.getStoredFiles().getObjectIdsCount() > 0
@@ -237,12 +265,13 @@ public final class StageReuser implements JobListener {
             }
         }
         if (job.reuse.isUnchecked) {
-            for (Partition partition : ReuseSamples.chooseSamples(job)) {
+            for (Partition partition : ReuseSamples.chooseSamples(job, check.newStageIndexes)) {
                 check.pendingSamples.add(partition);
                 partition.isSampled = true;
                 lineage.addDemand(partition, 1);
             }
         }
+        check.newStageIndexes.clear();
     }
 
     @Override

@@ -189,6 +189,52 @@ class BranchSchedulingTest {
                 .containsExactly("b1");
     }
 
+    @Test
+    void omitsTheCountsOfASharedStageThatOnlyAFailedBranchReads() {
+        cluster.addWorker(1, 2);
+        cluster.jobOptions = JobOptions.newBuilder().setMaxFailedBranchCount(2).build();
+        cluster.graphEditor =
+                graph -> {
+                    BranchGraphs.replaceStages(graph, 2, sourceBytes, getUri);
+                    graph.addCounterNames("rows");
+                    graph.addBranchShapesBuilder()
+                            .mergeFrom(graph.getBranchShapes(0))
+                            .getStagesBuilder(1)
+                            .removeInputs(1);
+                    graph.getBranchesBuilder(0).setShapeIndex(1);
+                    graph.getScattersBuilder(0).addFailedDefinitionsBuilder().setName("first");
+                };
+        cluster.submitChain(1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
+        for (int step = 0; step < 1000 && !cluster.isCommitDecided(); step++) {
+            Lease lease = cluster.leases.poll();
+            if (lease == null) {
+                cluster.advanceTime(100_000);
+            } else if (isInBranch(lease, 1) && lease.task().getBranch().getTemplateIndex() == 2) {
+                cluster.failTask(lease, createFailure(FailureKind.FAILURE_KIND_FATAL, true));
+            } else {
+                WorkerEvent.Builder event = WorkerEvent.newBuilder();
+                event.getTaskSucceededBuilder()
+                        .setAttemptId(lease.task().getAttemptId())
+                        .getPartitionBuilder()
+                        .setKey(lease.task().getKey())
+                        .setObjectId(1)
+                        .getSideOutputBuilder()
+                        .putCounters("rows", lease.getStageIndex() == 0 ? 1 : 0);
+                cluster.reportEvent(1, event);
+            }
+        }
+
+        assertThat(getCommit().getTotals().getCountersMap()).containsEntry("rows", 0L);
+        assertThat(getCommit().getFailedBranchesList())
+                .extracting(Failure::getBranchName)
+                .containsExactly("first", "b1");
+        JobReport report = cluster.createReport();
+        assertThat(report.getCountersMap()).containsEntry("rows", 0L);
+        assertThat(report.getBranchCounts())
+                .isEqualTo(
+                        BranchCounts.newBuilder().setCompletedCount(1).setFailedCount(2).build());
+    }
+
     private String findFailureMessage(
             int branchCount,
             int maxFailedCount,

@@ -223,6 +223,21 @@ class ResumeTest {
         assertThat(listSourceLeases()).isNotEmpty();
     }
 
+    @Test
+    void awaitsAWorkerThatOutlivesTheLossesOfAnotherMachine() {
+        startJobWithDependencies();
+        cluster.removeWorker(2);
+
+        for (long workerId : List.of(11L, 21L, 31L)) {
+            cluster.registerWorker(cluster.createRegistration(workerId, 4).setMachineId("machine"));
+            cluster.advanceTime(11_000_000);
+            cluster.removeWorker(workerId);
+        }
+        cluster.answerDependencyCheck(1, "");
+
+        assertThat(cluster.createReport().getStages(0).getReused()).isTrue();
+    }
+
     private void startJobWithDependencies() {
         startJobWithDependencies(1);
     }

@@ -71,6 +71,16 @@ public final class OutputLayout {
                                         Pattern.quote(output.name())
                                                 + getAttemptRegex(output.fileSuffix()))
                         .collect(Collectors.joining("|", "/(", ")"));
+        // The commit lacks an output that only failed branches have written.
+        if (!commit.failedBranches().isEmpty()) {
+            String namesRegex =
+                    commit.outputs().stream()
+                            .map(output -> Pattern.quote(output.name()))
+                            .collect(Collectors.joining("|"));
+            outputsRegex =
+                    "(%s|/(?!(%s)/)[^/]+%s)"
+                            .formatted(outputsRegex, namesRegex, getAttemptRegex(FileLists.SUFFIX));
+        }
         String attemptsUri = getAttemptsUri(commit.outputUri(), commit.jobId());
         return Pattern.compile(Pattern.quote(attemptsUri) + outputsRegex).asMatchPredicate();
     }

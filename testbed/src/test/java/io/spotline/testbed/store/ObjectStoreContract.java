@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spotline.storage.input.Globs;
+import io.spotline.storage.manifest.FailedBranch;
 import io.spotline.storage.manifest.OutputCommit;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.manifest.OutputManifest;
@@ -565,6 +566,28 @@ abstract class ObjectStoreContract implements ExportContract {
         new OutputPublisher(store).deleteUncommittedAttempts(commit);
 
         assertThat(store.findObject(indexUri)).isPresent();
+    }
+
+    @Test
+    void cleanupDeletesAnOutputThatOnlyAFailedBranchHasWritten() throws IOException {
+        OutputCommit commit = writeAttempts(store, base + "out", 1);
+        finishJob(store, commit);
+        String uri =
+                OutputLayout.getAttemptsUri(commit.outputUri(), commit.jobId())
+                        + "/somatic/0000000000000007/tumor.txt";
+        store.putBytes(uri, new byte[1]);
+
+        new OutputPublisher(store)
+                .deleteUncommittedAttempts(
+                        new OutputCommit(
+                                commit.outputUri(),
+                                commit.jobId(),
+                                commit.outputs(),
+                                List.of(new FailedBranch("tumor", "call", "damaged")),
+                                null));
+
+        assertThat(store.findObject(uri)).isEmpty();
+        assertThat(Globs.expandGlob(store, base + "out/counts")).isNotEmpty();
     }
 
     /** After the restore of a backup, a job runs again and decides on other attempts. */

@@ -1,4 +1,4 @@
-package io.spotline.coordinator.cache;
+package io.spotline.coordinator.submission;
 
 import io.spotline.plan.BranchPlans;
 import io.spotline.protocol.message.JobSubmitted;
@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /** Finds the branches that {@code --rerun} excludes from the cache. */
-final class RerunBranches {
+public final class RerunBranches {
     private final StageGraph graph;
     private final BranchPlans plans;
     private final BitSet stageIndexes = new BitSet();
@@ -24,8 +24,15 @@ final class RerunBranches {
         }
     }
 
+    /** Returns the named stages, and those outside branches that derive from one. */
+    static BitSet findStageIndexes(JobSubmitted job) {
+        return job.getResumption().getRerunStageIndexesCount() == 0
+                ? new BitSet()
+                : new RerunBranches(job).stageIndexes;
+    }
+
     /** Returns the branches that have a named stage, or derive from one. */
-    static BitSet findBranchIndexes(JobSubmitted job) {
+    public static BitSet findBranchIndexes(JobSubmitted job) {
         BitSet indexes = new BitSet();
         if (job.getResumption().getRerunStageIndexesCount() > 0) {
             IntStream.range(0, job.getGraph().getBranchesCount())
