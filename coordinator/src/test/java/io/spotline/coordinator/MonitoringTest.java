@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -119,6 +120,32 @@ class MonitoringTest extends SingleMemberFixture {
 
             assertThat(receiver.awaitJobIds(3)).containsExactly(first, second, third);
             assertThat(receiver.acceptedJobs).allMatch(job -> job.getState().equals("cancelled"));
+        }
+    }
+
+    @Test
+    void evictsNoJobBeforeItsEndIsPosted() throws Exception {
+        group.cleanupDelays = List.of(Duration.ZERO);
+        try (Receiver receiver = new Receiver(LONG_STALL_TIME)) {
+            receiver.status = 503;
+            List<String> jobIds = new ArrayList<>(List.of(runCancelledJob("a")));
+            waitUntil("a request is refused", () -> !receiver.refusedJobs.isEmpty());
+            jobIds.add(runCancelledJob("b"));
+            // Together, these exceed the limit on the bytes of cleaned jobs.
+            for (String outputPath : List.of("c", "d")) {
+                jobIds.add(
+                        group.submitJob(
+                                group.createRequest(outputPath)
+                                        .putArguments("padding", "x".repeat(17 << 20))));
+                assertThat(group.cancelJob(jobIds.getLast()).statusCode()).isEqualTo(200);
+            }
+            // A cleanup that ignores the webhook ends within this time.
+            Thread.sleep(2000);
+
+            receiver.status = 204;
+
+            assertThat(receiver.awaitJobIds(4)).isEqualTo(jobIds);
+            waitUntil("a job is evicted", () -> group.listJobIds().size() < 4);
         }
     }
 

@@ -46,12 +46,14 @@ public final class JobFinisher {
     private final PublishingTenure leader;
     private final LeaderContext context;
     private final MetadataState state;
+    private final WebhookBacklog webhookBacklog;
     private final Semaphore deletionPermits = new Semaphore(MAX_CONCURRENT_DELETION_COUNT, true);
 
     public JobFinisher(PublishingTenure leader, LeaderContext context) {
         this.leader = leader;
         this.context = context;
         state = leader.getState();
+        webhookBacklog = new WebhookBacklog(state);
     }
 
     /** Starts the work that follows from committed records. A repeated record does no harm. */
@@ -136,6 +138,10 @@ public final class JobFinisher {
                             context.store()
                                     .deletePrefix(
                                             context.layout().getCheckpointUri(job.getJobId())));
+        }
+        // Only a cleaned job can be evicted.
+        if (context.webhook().isPresent()) {
+            webhookBacklog.awaitDelivery(job.getJobId());
         }
         leader.getAppender()
                 .commitProposal(
