@@ -54,8 +54,12 @@ public record BranchTimes(double elapsedSeconds, double remainingSeconds, boolea
                             scatter.getCompletedComputeMicros() / 1e6 + runningSeconds[index]));
         }
         job.stages.getPlanStages().stream()
-                .filter(stage -> stage.results.count > 0)
-                .forEach(stage -> intervals.add(StageTimes.createInterval(stage, nowMicros)));
+                .filter(stage -> stage.results.count > 0 || !stage.attempts.isEmpty())
+                .map(
+                        stage ->
+                                StageTimes.createInterval(
+                                        stage, measureSlotSeconds(stage, nowMicros), nowMicros))
+                .forEach(intervals::add);
         double[] wallSeconds = StageTimes.attributeSeconds(intervals);
         double[] referenceSeconds =
                 reference == null ? new double[0] : StageTimes.attributeSeconds(reference);
@@ -102,20 +106,23 @@ public record BranchTimes(double elapsedSeconds, double remainingSeconds, boolea
         List<ScatterRun> scatters = job.branches.getScatters();
         double[] seconds = new double[scatters.size()];
         for (BranchRun branch : job.branches.getRunningBranches()) {
-            double micros = 0;
-            for (StageRun stage : branch.getStages()) {
-                micros += (double) stage.results.computeMicros;
-                for (Attempt attempt : stage.attempts) {
-                    if (!attempt.task.partition.hasResult) {
-                        micros +=
-                                (double) stage.demand.coreCount()
-                                        * attempt.getSlotMicros(nowMicros);
-                    }
-                }
-            }
-            seconds[scatters.indexOf(branch.scatter)] += micros / 1e6;
+            seconds[scatters.indexOf(branch.scatter)] +=
+                    branch.getStages().stream()
+                            .mapToDouble(stage -> measureSlotSeconds(stage, nowMicros))
+                            .sum();
         }
         return seconds;
+    }
+
+    /** Includes the attempts that are running. */
+    private static double measureSlotSeconds(StageRun stage, long nowMicros) {
+        double micros = (double) stage.results.computeMicros;
+        for (Attempt attempt : stage.attempts) {
+            if (!attempt.task.partition.hasResult) {
+                micros += (double) stage.demand.coreCount() * attempt.getSlotMicros(nowMicros);
+            }
+        }
+        return micros / 1e6;
     }
 
     private static Sample readSample(

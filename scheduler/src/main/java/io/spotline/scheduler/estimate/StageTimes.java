@@ -63,14 +63,21 @@ final class StageTimes {
     /** Attributes the time so far of a job to its {@code stages}. */
     static double[] attributeSeconds(List<StageRun> stages, long nowMicros) {
         return attributeSeconds(
-                stages.stream().map(stage -> createInterval(stage, nowMicros)).toList());
+                stages.stream()
+                        .map(
+                                stage ->
+                                        createInterval(
+                                                stage,
+                                                stage.results.computeMicros / 1e6,
+                                                nowMicros))
+                        .toList());
     }
 
-    static Interval createInterval(StageRun stage, long nowMicros) {
+    static Interval createInterval(StageRun stage, double computeSeconds, long nowMicros) {
         return new Interval(
                 stage.job.getElapsedSeconds(stage.progress.startMicros),
                 stage.job.getElapsedSeconds(
                         stage.isCompleted() ? stage.progress.endMicros : nowMicros),
-                stage.results.computeMicros / 1e6);
+                computeSeconds);
     }
 }
