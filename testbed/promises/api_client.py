@@ -14,6 +14,7 @@ from promises.history import Call, Json, Recorder
 
 TERMINAL_STATES = ("completed", "failed", "cancelled")
 TIMEOUT_SECONDS = 2.0
+UNRECORDED_OPERATIONS = ("health", "add_entry")
 LIST_FIELDS = (
     "job_id",
     "name",
@@ -134,7 +135,7 @@ class ApiClient:
             if operation == "get" and reply["state"] in TERMINAL_STATES:
                 content = json.dumps(reply, sort_keys=True).encode()
                 call.reports[0]["sha256"] = hashlib.sha256(content).hexdigest()
-        if operation != "health":
+        if operation not in UNRECORDED_OPERATIONS:
             self.recorder.record_event(call)
         return call, reply
 

@@ -112,6 +112,7 @@ class Clients:
         self.submissions: dict[str, Submission] = {}
         self.submissions_by_job_id: dict[str, Submission] = {}
         self.completed_job_ids: set[str] = set()
+        self.ended_keys: set[str] = set()
         self.accepts_new_jobs = True
         self.deadline = float("inf")
         stages = {
@@ -187,6 +188,17 @@ class Clients:
         self.recorder.record_event(result)
         return result
 
+    def create_request(self, submission: Submission, jar_sha256: str) -> Json:
+        """Return the fields of a SubmitRequest that depend on the kind of job."""
+        template = self.requests[submission.kind]
+        failed_count = MAX_FAILED_BRANCH_COUNTS.get(submission.kind, 0)
+        return template | {
+            "jar_sha256": jar_sha256,
+            "arguments": template["arguments"]
+            | {"tag": submission.key, "delay_millis": str(submission.delay_millis)},
+            "options": {"max_failed_branch_count": failed_count},
+        }
+
     def submit_job(
         self, api: ApiClient, submission: Submission, jar_variant: int = 0
     ) -> str:
@@ -206,14 +218,11 @@ class Clients:
             api.retry_call(
                 self.is_expired, "put_jar", f"PUT {jar_path}", body=jar.getvalue()
             )
-        template = self.requests[submission.kind]
-        request = template | {
+        request = self.create_request(submission, jar_sha256)
+        request |= {
             "idempotency_key": submission.key,
             "name": submission.key,
-            "jar_sha256": jar_sha256,
             "output_uri": submission.output_uri,
-            "arguments": template["arguments"]
-            | {"tag": submission.key, "delay_millis": str(submission.delay_millis)},
             "options": {
                 "policy": submission.policy,
                 "min_worker_count": submission.min_worker_count,
@@ -222,9 +231,7 @@ class Clients:
                 "resumed_job_id": submission.resumed_job_id,
                 "rerun_stages": submission.rerun_stages,
                 "cache_name": submission.cache_name,
-                "max_failed_branch_count": MAX_FAILED_BRANCH_COUNTS.get(
-                    submission.kind, 0
-                ),
+                **request.get("options", {}),
             },
         }
         body = json.dumps(request).encode()
@@ -257,6 +264,7 @@ class Clients:
                 output = self.record_output(submission.output_uri)
                 is_visible = bool(output and output.job_id)
             time.sleep(0.02 if state == "committing" else 0.12)
+        self.ended_keys.add(submission.key)
         if state == "completed":
             self.completed_job_ids.add(job_id)
         return state

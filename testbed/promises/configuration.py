@@ -39,6 +39,8 @@ class Configuration:
     disk_size: str = "1g"
     worker_disk_budget: str = "400m"
     has_directory_store: bool = False
+    # The store and the coordinators have disks that can lose power. Only `fault_names` apply.
+    has_ext4_disks: bool = False
     has_nested_outputs: bool = False
     # Three quarters of the jobs have these kinds. A repeated kind is chosen more often.
     slow_job_kinds: tuple[str, ...] = ()
@@ -59,6 +61,10 @@ class Configuration:
     has_retention: bool = False
     # All jobs have branches, and most have a cache.
     has_branches: bool = False
+    # All jobs are random combinations of features.
+    has_programs: bool = False
+    # On a slow machine, the faults continue until this many jobs have ended.
+    min_job_count: int = 0
     # The last worker's, for the whole run: missing_program, wrong_secret or wrong_endpoint.
     misconfiguration: str = ""
     # Faults of `ExtendedFaults`. A repeated name is chosen more often.
@@ -182,21 +188,47 @@ CONFIGURATIONS = {
     ),
     19: Configuration(fault_names=("all_empty_disks",) * 4),
     20: Configuration(fault_names=("output_damage",) * 6),
+    21: Configuration(
+        worker_count=2,
+        client_count=2,
+        disk_size="4g",
+        has_ext4_disks=True,
+        fault_names=("power_loss",) * 6 + ("site_power_loss", "coordinator_pause"),
+    ),
     23: Configuration(
         baseline_kinds=tuple(kind for kind in SHEETS if kind != "branches_excess"),
         has_branches=True,
         fault_names=("worker_kill", "coordinator_kill", "cache_step_fault"),
     ),
+    24: Configuration(
+        has_default_ports=True,
+        has_programs=True,
+        min_job_count=10,
+        fault_names=("command_signal", "silent_cache_damage"),
+    ),
 }
+
+
+def get_range_configuration(seed: int) -> Configuration:
+    return CONFIGURATIONS.get(seed // 1000, Configuration())
 
 
 def has_only_coordinator_kills(seed: int) -> bool:
     """Only in such a run can the loss of work in a failover be detected."""
-    return seed % 20 == 19
+    configuration = get_range_configuration(seed)
+    return seed % 20 == 19 and not (
+        configuration.has_ext4_disks or configuration.has_programs
+    )
 
 
 def get_configuration(seed: int) -> Configuration:
-    configuration = CONFIGURATIONS.get(seed // 1000, Configuration())
+    configuration = get_range_configuration(seed)
+    if configuration.has_ext4_disks:
+        return replace(
+            configuration,
+            coordinator_count=(3, 3, 3, 5, 1)[seed % 5],
+            has_directory_store=seed % 2 == 1,
+        )
     if configuration.large_job_kind == "wide" and seed % 2 == 0:
         # Without evictions, one checkpoint makes over 25,000 copies obsolete.
         return replace(configuration, disk_size="3g", worker_disk_budget="2g")

@@ -4,10 +4,13 @@ A seed samples from the methods of `ClusterFaults`, so a new one would change ev
 """
 
 import contextlib
+import os
 import re
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from promises import network
 from promises.clients import wait_until
@@ -15,11 +18,12 @@ from promises.faults import (
     CHECKPOINTS,
     PARTS,
     PRODUCT_OBJECTS,
-    ClusterFaults,
     ResourceBusyError,
 )
-from promises.history import EXPORT_PREFIX, Fault
+from promises.history import CACHE_PREFIX, EXPORT_PREFIX, Fault
 from promises.nodes import NOTICE_SECONDS, Node
+from promises.power_faults import RECOVERY_SECONDS, PowerFaults
+from promises.processes import list_live_processes
 from promises.store_client import ALL_REQUESTS
 
 # The POST requests for these keys create and complete multipart uploads.
@@ -29,23 +33,26 @@ EXPORT_STEPS = [
     ("PUT", f"^{EXPORT_PREFIX}.*/_(manifest|SUCCESS)", 1),
 ]
 CACHES = "^cluster/state/caches/"
+CACHE_DATA_DIRECTORY = re.compile(rf"{CACHE_PREFIX}[^/]+/\d+/data/[^/]+/")
 CACHE_STEPS = [
     *[("PUT", f"{CACHES}.*/{name}/", 3) for name in ("uses", "data", "entries")],
     ("GET", f"{CACHES}.*/entries/", 3),
     ("DELETE", CACHES, 0),
 ]
 PART_FILE = re.compile(r"/_parts/[0-9a-f]{16}/(?P<output_name>[^/]+)/[0-9a-f]{16}/")
+# See side_files/.
+COMMAND_NAMES = ("awk", "awk", "python")
+COMMAND_SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGTERM, signal.SIGUSR1)
 UPLOAD_TIMEOUT_SECONDS = 12
 TRIGGER_TIMEOUT_SECONDS = 4
 TASK_START_TIMEOUT_SECONDS = 40
-RECOVERY_SECONDS = 60
 # Below the 15 s after which the failures of the only remaining worker rightly fail a job.
 BROKEN_WORKER_SECONDS = 8
 # The longest exceeds the 75 s after which the check `stalls` rejects an idle running job.
 REPLACEMENT_DELAYS_SECONDS = (15, 30, 90)
 
 
-class ExtendedFaults(ClusterFaults):
+class ExtendedFaults(PowerFaults):
     def offer_trigger(self, name: str, fault_name: str) -> None:
         """Record the fault only if job code takes the trigger file `name`."""
         trigger = self.recorder.trigger_directory / name
@@ -227,11 +234,6 @@ class ExtendedFaults(ClusterFaults):
                 raise RuntimeError(f"no leader {RECOVERY_SECONDS} s after empty disks")
         wait_until(self.has_leader, RECOVERY_SECONDS)
 
-    def has_leader(self) -> bool:
-        return any(
-            self.api.get_role(node.address) == "leader" for node in self.coordinators
-        )
-
     def inject_long_store_outage(self) -> None:
         """Kill or pause the store, or let it reply 503, until jobs must be stalled."""
         name = self.generator.choice(["store_kill", "store_pause", "store_slow_down"])
@@ -293,19 +295,71 @@ class ExtendedFaults(ClusterFaults):
                     else:
                         path.replace(self.generator.choice(paths))
 
-    def inject_cache_damage(self) -> None:
-        directory = self.store_node.data_directory
-        paths = self.choose_files(directory / "cluster/state/caches")
+    def record_cache_damage(self, paths: list[Path]) -> None:
         if not paths:
             raise ResourceBusyError
+        directory = self.store_node.data_directory
         targets = [str(path.relative_to(directory)) for path in paths]
         self.recorder.record_event(Fault("cache_damage", time.time(), targets))
+
+    def inject_cache_damage(self) -> None:
+        paths = self.choose_files(self.store_node.data_directory / CACHE_PREFIX)
+        self.record_cache_damage(paths)
         for path in paths:
             if self.generator.random() < 0.3:
                 path.unlink(missing_ok=True)
             else:
-                self.corrupt_file(path)
+                self.corrupt_object(path)
         self.inject_worker_kill()
+
+    def inject_silent_cache_damage(self) -> None:
+        """Damage one file of an intact entry, so that no other damage reveals it."""
+        paths = [
+            (match[0], path)
+            for path in self.choose_files(self.store_node.data_directory / CACHE_PREFIX)
+            if (match := CACHE_DATA_DIRECTORY.search(str(path)))
+            and match[0] not in self.affected_names
+        ]
+        if not paths:
+            raise ResourceBusyError
+        entry_directory, path = self.generator.choice(paths)
+        self.affected_names.add(entry_directory)
+        self.record_cache_damage([path])
+        self.flip_bit_silently(path)
+
+    def is_command(self, pid: int) -> bool:
+        """Only commands have their working directory on a worker's disk."""
+        directory = Path(f"/proc/{pid}/cwd").readlink()
+        return any(directory.is_relative_to(worker.disk) for worker in self.workers)
+
+    def inject_command_signal(self) -> None:
+        """End one process of a command or batch function, as the OOM killer does.
+
+        A job has this fault at most once, because repeated failures rightly fail it.
+        """
+
+        def try_signaling() -> bool:
+            for process in list_live_processes():
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    if process.name.startswith(name) and self.is_command(process.pid):
+                        os.kill(process.pid, number)
+                        return True
+            return False
+
+        def list_unfinished_keys() -> set[str]:
+            return set(self.clients.submissions) - self.clients.ended_keys
+
+        name = self.generator.choice(COMMAND_NAMES)
+        number = self.generator.choice(COMMAND_SIGNALS)
+        with self.reserve_resources("command"):
+            if list_unfinished_keys() & self.affected_names:
+                raise ResourceBusyError
+            if not wait_until(try_signaling, TRIGGER_TIMEOUT_SECONDS):
+                raise ResourceBusyError
+            self.affected_names.update(list_unfinished_keys())
+            self.recorder.record_event(
+                Fault("command_signal", time.time(), [name], number)
+            )
 
     def inject_cache_step_fault(self) -> None:
         self.interrupt_leader(CACHE_STEPS, 6)

@@ -8,12 +8,14 @@ import signal
 import subprocess
 import threading
 import time
+import zlib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promises import network
 from promises.clients import Clients, wait_until
+from promises.disks import resize_disk
 from promises.history import Fault, Recorder
 from promises.nodes import NOTICE_SECONDS, Node
 from promises.store_client import ALL_REQUESTS
@@ -22,7 +24,7 @@ DECISIONS = "^cluster/state/decisions/"
 CHECKPOINTS = "^cluster/state/checkpoints/"
 PARTS = "^output/.*_parts/"
 MANIFESTS = r"^output/.*_manifest\.json$"
-PRODUCT_OBJECTS = "^(cluster|output|input)/"
+PRODUCT_OBJECTS = "^(cluster|output|input|samples)/"
 # Method, key pattern, and the largest number of requests to skip.
 LEADER_STEPS = [
     *[("PUT", DECISIONS, 6)] * 4,
@@ -46,6 +48,8 @@ class Reservations:
 
     def __init__(self) -> None:
         self.names: set[str] = set()
+        # The jobs and cache entries that have had a fault which must not recur.
+        self.affected_names: set[str] = set()
         self.lock = threading.Lock()
 
     @contextlib.contextmanager
@@ -77,6 +81,7 @@ class ProcessFaults:
         self.workers = [node for node in nodes if node.role == "worker"]
         self.recorder = recorder
         self.reserve_resources = reservations.reserve_resources
+        self.affected_names = reservations.affected_names
 
     def record_fault(self, name: str, nodes: list[Node], value: float = 0) -> None:
         self.recorder.record_event(
@@ -126,6 +131,11 @@ class ProcessFaults:
                 node.send_signal(signal.SIGCONT)
             self.record_fault("resume", nodes)
 
+    def flip_bit(self, descriptor: int, offset: int) -> None:
+        if byte := os.pread(descriptor, 1, offset):
+            flipped = byte[0] ^ (1 << self.generator.randrange(8))
+            os.pwrite(descriptor, bytes([flipped]), offset)
+
     def corrupt_file(self, path: Path) -> None:
         """Flip one bit or truncate the file. Trailing zeros are preallocated, and skipped."""
         with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
@@ -133,9 +143,23 @@ class ProcessFaults:
                 offset = self.generator.randrange(length)
                 if self.generator.random() < 0.3:
                     file.truncate(offset)
-                elif byte := os.pread(file.fileno(), 1, offset):
-                    flipped = byte[0] ^ (1 << self.generator.randrange(8))
-                    os.pwrite(file.fileno(), bytes([flipped]), offset)
+                else:
+                    self.flip_bit(file.fileno(), offset)
+
+    def flip_bit_silently(self, path: Path) -> None:
+        """Keep the inode, the length and the modification time, and with them the ETag."""
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            status = os.stat(file.fileno())
+            if status.st_size:
+                self.flip_bit(file.fileno(), self.generator.randrange(status.st_size))
+                os.utime(file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
+
+    def corrupt_object(self, path: Path) -> None:
+        """Half of the damaged objects keep their ETag."""
+        if zlib.crc32(path.name.encode()) % 2:
+            self.flip_bit_silently(path)
+        else:
+            self.corrupt_file(path)
 
     def choose_files(self, directory: Path, includes_jars: bool = False) -> list[Path]:
         share = self.generator.choice([0.1, 0.5, 1])
@@ -204,6 +228,13 @@ class ClusterFaults(ProcessFaults):
         self.store_node = next(node for node in nodes if node.role == "store")
         self.coordinators = [node for node in nodes if node.role == "coordinator"]
 
+    def wait_for_task_progress(self, max_bytes: int = 4000, timeout: float = 8) -> None:
+        """Random programs write no task log."""
+        if self.clients.configuration.has_programs:
+            self.sleep_randomly(0, timeout / 2)
+        else:
+            super().wait_for_task_progress(max_bytes, timeout)
+
     def find_leader(self) -> Node:
         for _ in self.coordinators:
             call, _reply = self.api.call_leader("list", "GET /v1/jobs")
@@ -240,8 +271,6 @@ class ClusterFaults(ProcessFaults):
         if roles != ["follower"] * (len(roles) - 1) + ["leader"]:
             raise ResourceBusyError
         self.find_leader()
-        for node in self.coordinators:
-            node.erases_disk_after_exit = False
 
     def inject_worker_shortage(self) -> None:
         workers = self.generator.sample(
@@ -304,7 +333,6 @@ class ClusterFaults(ProcessFaults):
             with self.stop_nodes("corrupt_disk", [node]):
                 for path in self.choose_files(node.data_directory):
                     self.corrupt_file(path)
-                node.erases_disk_after_exit = True
             self.sleep_randomly(3, 5)
 
     def inject_outdated_disk(self) -> None:
@@ -452,7 +480,7 @@ class ClusterFaults(ProcessFaults):
         targets = [str(path.relative_to(directory)) for path in paths]
         self.recorder.record_event(Fault("checkpoint_corruption", time.time(), targets))
         for path in paths:
-            self.corrupt_file(path)
+            self.corrupt_object(path)
         self.inject_worker_kill()
 
     def inject_store_kill(self) -> None:
@@ -581,11 +609,6 @@ def set_clock_offset(node: Node, seconds: int) -> None:
     path.with_suffix(".new").rename(path)
 
 
-def resize_disk(disk: Path, size: str) -> bool:
-    command = ["mount", "-o", f"remount,size={size}", str(disk)]
-    return subprocess.call(command, stderr=subprocess.DEVNULL) == 0
-
-
 def list_fault_names(faults_type: type[ProcessFaults]) -> list[str]:
     return [
         name.removeprefix("inject_")
@@ -594,10 +617,12 @@ def list_fault_names(faults_type: type[ProcessFaults]) -> list[str]:
     ]
 
 
-def run_faults(faults: ProcessFaults, names: list[str], end_time: float) -> None:
-    """Inject randomly chosen faults, one after the other, until `end_time`."""
+def run_faults(
+    faults: ProcessFaults, names: list[str], is_finished: Callable[[], bool]
+) -> None:
+    """Inject randomly chosen faults, one after the other, until `is_finished` returns true."""
     faults.wait_for_task_progress()
-    while time.time() < end_time:
+    while not is_finished():
         try:
             faults.apply_fault(faults.generator.choice(names))
             if faults.generator.random() < 0.8:

@@ -54,6 +54,8 @@ class Submission:
     # The jar's comment, in a job with retention.
     jar_variant: int = 0
     cache_name: str = ""
+    # The output of the job that a chained query reads.
+    input_uri: str = ""
 
     def identify_jar(self) -> tuple[bool, int]:
         return self.kind == REVISED_JOB_KIND, self.jar_variant

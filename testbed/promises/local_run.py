@@ -10,6 +10,7 @@ from promises import network
 from promises.caching_clients import CachingClients
 from promises.clients import STORE_PATH, Clients, Deployment
 from promises.configuration import get_configuration, has_only_coordinator_kills
+from promises.disks import mount_disk, mount_ext4_disk
 from promises.extended_faults import ExtendedFaults
 from promises.faults import (
     ClusterFaults,
@@ -20,10 +21,13 @@ from promises.faults import (
 )
 from promises.history import Recorder
 from promises.nodes import CLOCK_LINK_NAME, Node
+from promises.program_clients import ProgramClients
 from promises.retaining_clients import RetainingClients
 from promises.workload import SPARSE_FILE_BYTES, Workload
 
 WIDE_TASK_LOG_BYTES = 2_000_000
+MAX_FAULT_EXTENSION_SECONDS = 60
+EXT4_DISK_SIZE = "512m"
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
 
@@ -38,7 +42,7 @@ def choose_fault_names(seed: int) -> list[str]:
     if has_only_coordinator_kills(seed):
         return ["coordinator_kill"]
     configuration = get_configuration(seed)
-    if configuration.has_long_tasks:
+    if configuration.has_long_tasks or configuration.has_ext4_disks:
         return list(configuration.fault_names)
     generator = random.Random(seed)
     names = generator.sample(list_fault_names(ClusterFaults), generator.randint(3, 6))
@@ -54,13 +58,11 @@ def choose_fault_names(seed: int) -> list[str]:
     return [*names, *configuration.fault_names]
 
 
-def mount_disk(directory: Path, size: str) -> Path:
-    directory.mkdir(exist_ok=True)
-    subprocess.run(
-        ["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", directory],
-        check=True,
-    )
-    return directory
+def divide_fault_names(seed: int, names: list[str]) -> list[list[str]]:
+    """Return the faults of each of two threads. Outages leave few programs to damage, so one has none."""
+    configuration = get_configuration(seed)
+    own_names = [name for name in names if name in configuration.fault_names]
+    return [names, own_names if configuration.has_programs and own_names else names]
 
 
 def disable_shared_memory(run_directory: Path) -> None:
@@ -88,7 +90,9 @@ def run_seed(
     if not directory.resolve().is_relative_to(SHARED_MEMORY_DIRECTORY):
         mount_disk(SHARED_MEMORY_DIRECTORY, disk_size)
     # A command is reused only if the workers have equal variables.
-    needs_equal_variables = configuration.has_retention and "clock_step" in fault_names
+    needs_equal_variables = "clock_step" in fault_names and (
+        configuration.has_retention or configuration.has_programs
+    )
     if needs_equal_variables:
         disable_shared_memory(directory)
     disks = mount_disk(directory / "disks", disk_size)
@@ -120,7 +124,9 @@ def run_seed(
         Node(
             name,
             address,
-            mount_disk(disks / name, disk_size),
+            mount_ext4_disk(disks / name, EXT4_DISK_SIZE)
+            if configuration.has_ext4_disks and not name.startswith("worker")
+            else mount_disk(disks / name, disk_size),
             workload,
             deployment,
             recorder,
@@ -162,6 +168,8 @@ def run_seed(
     clients_type = RetainingClients if configuration.has_retention else Clients
     if configuration.has_branches:
         clients_type = CachingClients
+    elif configuration.has_programs:
+        clients_type = ProgramClients
     clients = clients_type(seed, workload, deployment, recorder)
     clients.worker_count = sum(node.role == "worker" for node in nodes)
     clients.wait_for_cluster()
@@ -171,11 +179,18 @@ def run_seed(
 
     def inject_faults() -> None:
         reservations = Reservations()
+        faults = ExtendedFaults(random.Random(seed), nodes, clients, reservations)
         if configuration.large_job_kind == "wide":
             # Under faults the job barely advances, so they start at a random point of it.
-            faults = ClusterFaults(random.Random(seed), nodes, clients, reservations)
             faults.wait_for_task_progress(WIDE_TASK_LOG_BYTES, 90)
+        if configuration.has_ext4_disks and seed % 3:
+            faults.commit_until_snapshot()
         end_time = time.time() + fault_seconds
+
+        def is_finished() -> bool:
+            is_short = len(clients.ended_keys) < configuration.min_job_count
+            return time.time() > end_time + is_short * MAX_FAULT_EXTENSION_SECONDS
+
         with ThreadPoolExecutor() as executor:
             futures = [
                 executor.submit(
@@ -183,10 +198,10 @@ def run_seed(
                     ExtendedFaults(
                         random.Random(f"{seed}-{index}"), nodes, clients, reservations
                     ),
-                    fault_names,
-                    end_time,
+                    names,
+                    is_finished,
                 )
-                for index in range(2)
+                for index, names in enumerate(divide_fault_names(seed, fault_names))
             ]
             for future in futures:
                 future.result()

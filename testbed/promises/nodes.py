@@ -62,8 +62,6 @@ class Node:
         self.generator = random.Random(f"{recorder.directory.name}-{name}")
         self.process: subprocess.Popen[bytes] | None = None
         self.process_name = ""
-        # docs/operations/coordinators.md: if a member with a corrupt disk exits, delete its data.
-        self.erases_disk_after_exit = False
         self.lock = threading.RLock()
 
     def create_arguments(self) -> list[str]:
@@ -87,6 +85,7 @@ class Node:
                 "--bucket=output",
                 "--bucket=mutable",
                 f"--serve=input={self.workload.input_directory}",
+                f"--serve=samples={self.workload.sample_directory}",
                 f"--serve=view={self.data_directory}",
                 f"--request-log={self.recorder.directory / self.process_name}.requests",
             ]
@@ -157,8 +156,6 @@ class Node:
         with self.lock:
             if self.process is process:
                 self.process = None
-                if self.erases_disk_after_exit:
-                    self.erase_disk()
                 self.start_process()
 
     def stop_process(self, notice_seconds: float = 0) -> None:

@@ -10,6 +10,8 @@ from typing import Any
 from promises.branch_reference import SHEETS, find_wrong_branch_files
 from promises.counting_reference import COUNTING_JOB_KINDS, find_wrong_files
 from promises.history import OutputRead
+from promises.program_reference import find_wrong_program_files
+from promises.programs import is_program
 from promises.reference import Outputs, find_wrong_outputs
 from promises.store_client import StoreClient
 
@@ -104,6 +106,8 @@ class OutputReader:
             return self.errors_by_content[cache_key]
         if kind in COUNTING_JOB_KINDS:
             self.errors_by_content[cache_key] = find_wrong_files(kind, contents)
+        elif is_program(kind):
+            self.errors_by_content[cache_key] = find_wrong_program_files(kind, contents)
         elif kind in SHEETS:
             self.errors_by_content[cache_key] = find_wrong_branch_files(kind, contents)
         else:

@@ -9,6 +9,7 @@ STOPPED_STATE = "T"
 
 
 class Process(NamedTuple):
+    pid: int
     name: str
     state: str
     group_id: int
@@ -21,7 +22,7 @@ def list_live_processes() -> Iterator[Process]:
             name, fields = status.rsplit(")", 1)
             state, _, group_id = fields.split()[:3]
             if state not in "ZX":
-                yield Process(name, state, int(group_id))
+                yield Process(int(path.name), name, state, int(group_id))
 
 
 def list_jvm_states(group_id: int) -> list[str]:

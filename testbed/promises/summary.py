@@ -7,6 +7,7 @@ from pathlib import Path
 from promises.checks import find_violations
 from promises.checks.timeline import CHECKPOINT_PREFIX, Timeline
 from promises.history import Json, read_history
+from promises.programs import get_kind_prefix
 
 MAX_PRINTED_MESSAGE_COUNT = 3
 
@@ -33,6 +34,10 @@ def count_events(timeline: Timeline) -> Counter[str]:
     for effect in timeline.signal_effects:
         counts[f"signaled_jvms.{effect.action}"] += effect.jvm_count
     for job in timeline.jobs:
+        kind = get_kind_prefix(job.submission.kind)
+        counts["cached_branches"] += job.final_report.get("branch_counts", {}).get(
+            "cached_count", 0
+        )
         counts.update(
             f"job_code.{event.step.lower()}"
             for event in job.task_events
@@ -43,14 +48,14 @@ def count_events(timeline: Timeline) -> Counter[str]:
             for line in timeline.final_state.job_logs.get(job.submission.key, [])
         )
         if job.get_final_state() == "completed" and job.final_report.get("split_count"):
-            counts[f"divided.{job.submission.kind}"] += 1
+            counts[f"divided.{kind}"] += 1
             counts["divided_jobs"] += 1
         counts[f"job.{job.get_final_state()}"] += 1
-        counts[f"kind.{job.submission.kind}.{job.get_final_state()}"] += 1
+        counts[f"kind.{kind}.{job.get_final_state()}"] += 1
         counts["reused_stages"] += len(job.list_reused_stages())
         counts["retaining_jobs"] += bool(job.get_expiry_time())
         if job.submission.resumed_job_id:
-            counts[f"resumed.{job.submission.kind}.{job.get_final_state()}"] += 1
+            counts[f"resumed.{kind}.{job.get_final_state()}"] += 1
         if exports := job.select_calls("export"):
             counts["exports"] += 1
             counts["interrupted_exports"] += len(exports) > 1

@@ -2,7 +2,16 @@
 
 from promises.branch_plans import expand_branches
 from promises.checks import find_violations
-from promises.history import Fault, History, Json, ProcessEvent, Settings, TaskEvent
+from promises.history import (
+    CACHE_PREFIX,
+    Call,
+    Fault,
+    History,
+    Json,
+    ProcessEvent,
+    Settings,
+    TaskEvent,
+)
 from promises.test_checks import HistoryTestCase
 
 # Stage 0 is shared, 1 and 2 are templates, and 3 gathers. The branch s0 has 4 and 5, and s1 has 6 and 7.
@@ -63,6 +72,51 @@ class BranchCheckTest(HistoryTestCase):
         self.decisions[-2].records.clear()
         self.decisions[0].records[0]["found_branch_indexes"] = [1]
         self.assert_no_violation("checkpoint_retention")
+
+    def add_cache_damage(self, time: float, *paths: str) -> None:
+        self.submission.cache_name = "a"
+        targets = [CACHE_PREFIX + path for path in paths]
+        self.events.append(Fault("cache_damage", time, targets))
+
+    def test_rejects_release_before_a_found_branch_runs(self) -> None:
+        self.decisions[-2].records.clear()
+        self.decisions[0].records[0]["found_branch_indexes"] = [1]
+        self.events.append(
+            TaskEvent("job", "probe-read", 1000, "start", 14, "worker0-1")
+        )
+        self.assert_violation("checkpoint_retention", "while it was needed")
+        self.add_cache_damage(9, "a/0/data/1-2/0/0-3")
+        self.assert_no_violation("checkpoint_retention")
+
+    def test_excuses_only_as_many_misses_as_entries_were_damaged(self) -> None:
+        self.final_report["cache_misses"] = [{"reason": "damaged", "branch_count": 2}]
+        self.add_cache_damage(9, "a/0/data/1-2/0/0-3", "a/0/entries/1-2-7")
+        self.add_cache_damage(9, "a/1/entries/4-5-7", "b/0/entries/6-7-7")
+        self.add_cache_damage(99, "a/0/entries/8-9-7")
+        self.assert_violation(
+            "cache_hits", "found 2 damaged entries, expected at most 1"
+        )
+        self.add_cache_damage(9, "a/0/entries/8-9-7")
+        messages = find_violations(History(self.events)).get("cache_hits", [])
+        self.assertNotIn("damaged entries", str(messages))
+
+    def test_excuses_corruption_only_after_damage_to_the_own_cache(self) -> None:
+        self.final_report["corrupt_checkpoint_partition_count"] = 1
+        self.add_cache_damage(9, "b/0/data/1-2/0/0-3")
+        self.events.append(Fault("partition_corruption", 99, ["worker0-1"]))
+        self.assert_violation("internal_errors", "reports corrupt data")
+        self.add_cache_damage(9, "a/0/data/1-2/0/0-3")
+        self.assert_no_violation("internal_errors")
+
+    def test_excuses_unlogged_deletion_only_if_damage_can_have_emptied_it(self) -> None:
+        self.events.append(
+            Call("delete_cache", "", "leader", 30, 31, 200, reply={"name": "a"})
+        )
+        self.add_cache_damage(9, "a/0/data/1-2/0/0-3", "b/0/uses/4")
+        self.add_cache_damage(32, "a/0/uses/4")
+        self.assert_violation("cache_deletions", "before it was logged")
+        self.add_cache_damage(29, "a/0/uses/4")
+        self.assert_no_violation("cache_deletions")
 
     def test_rejects_rollback_of_a_branch(self) -> None:
         self.events.append(ProcessEvent("worker1-2", "start", 14))

@@ -159,3 +159,21 @@ class ExemptionTest(HistoryTestCase):
         free_disk = Fault("free_disk", 13, ["worker0-1"])
         self.assert_violation("internal_errors", "exited", free_disk)
         self.assert_no_violation("internal_errors", replace(free_disk, time=24))
+
+    def test_rejects_exit_of_a_coordinator_with_a_corrupt_disk(self) -> None:
+        self.assert_violation(
+            "internal_errors",
+            "exited",
+            Fault("corrupt_disk", 19, ["coordinator0-1"]),
+            ProcessEvent("coordinator0-2", "start", 20),
+            ProcessEvent("coordinator0-2", "exit", 25),
+        )
+
+    def test_rejects_outputs_of_one_program_with_different_files(self) -> None:
+        self.submission.kind = "random_jar:24000-0-0"
+        self.events = [
+            event for event in self.events if not isinstance(event, TaskEvent)
+        ]
+        self.assertEqual({}, find_violations(History(self.events)))
+        read = replace(self.output, files={"cohort/part-00000.txt": "other"})
+        self.assert_violation("output_bytes", "differ from", read)

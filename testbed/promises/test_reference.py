@@ -2,7 +2,7 @@
 
 import unittest
 
-from promises import counting_reference, reference
+from promises import counting_reference, program_reference, programs, reference
 
 
 class ReferenceTest(unittest.TestCase):
@@ -30,6 +30,27 @@ class ReferenceTest(unittest.TestCase):
         self.assertEqual(1, count_errors())
         lines["files/key 0.txt"].append(lines["files/key 1.txt"].pop())
         self.assertEqual(3, count_errors())
+
+    def test_rejects_program_output_with_other_rows(self) -> None:
+        kind = programs.format_kind(programs.JAR_KIND, 24000, 1)
+        lines = {
+            f"{name}/part-00000.txt": [program_reference.HEADER]
+            + [f"{gene},{score}" for gene, score in rows]
+            for name, rows in program_reference.compute_outputs(kind).items()
+        }
+
+        def count_errors() -> int:
+            contents = {name: "\n".join(rows).encode() for name, rows in lines.items()}
+            return len(program_reference.find_wrong_program_files(kind, contents))
+
+        self.assertEqual(0, count_errors())
+        cohort = lines["cohort/part-00000.txt"]
+        cohort.append(cohort[-1])
+        self.assertEqual(1, count_errors())
+        del cohort[-2:]
+        self.assertEqual(1, count_errors())
+        lines["samples/truncated.txt"] = [program_reference.HEADER, "1,1"]
+        self.assertEqual(2, count_errors())
 
     def test_rejects_unstable_sort(self) -> None:
         rows = reference.generate_rows()

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from promises.branch_reference import SAMPLE_PREFIX, SHEETS, format_sheet
 from promises.history import REVISED_JOB_KIND, Json
+from promises.program_reference import write_inputs
 from promises.reference import WIDE_PARTITION_COUNT, generate_rows
 from promises.store_client import REGION, StoreClient
 
@@ -60,6 +61,7 @@ class Workload:
         self.launcher = str(installation / "bin/spotline")
         self.credentials = directory / "credentials"
         self.input_directory = directory / "input"
+        self.sample_directory = directory / "samples"
         self.sparse_file = directory / "sparse/input"
         self.requests_file = directory / "requests.json"
         self.expected_directory = directory / "expected"
@@ -121,6 +123,7 @@ class Workload:
             (self.input_directory / name).write_bytes(
                 gzip.compress(content) if name.endswith(".gz") else content
             )
+        write_inputs(self.sample_directory)
         sources = {path.name: path for path in JOB_DIRECTORY.glob("*.java")}
         self.build_jar(self.get_jar(""), list(sources.values()))
         revised_source = self.directory / "CountingJobs.java"

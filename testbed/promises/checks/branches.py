@@ -4,7 +4,6 @@ import math
 import re
 from collections.abc import Iterator
 
-from promises.api_client import TERMINAL_STATES
 from promises.branch_reference import (
     PARTITIONS_PER_SAMPLE,
     SHEETS,
@@ -16,7 +15,6 @@ from promises.checks.timeline import Job, Timeline
 from promises.history import FAULT_FREE_KEY_PREFIX
 
 CACHE_OBJECT = re.compile(r"cluster/state/caches/([^/]+)/(\d+)/uses/")
-DAMAGE_FAULTS = ("cache_damage", "checkpoint_corruption", "output_damage")
 
 
 def list_branch_jobs(timeline: Timeline) -> list[Job]:
@@ -88,12 +86,6 @@ def find_traces_of_failures(
             yield f"{job}: the files differ from those of a job without the failed samples"
 
 
-def identify_cache(job: Job) -> tuple[str, int]:
-    record = job.find_record("submitted")
-    generation = record.fields["cache_generation"] if record else -1
-    return job.submission.cache_name, generation
-
-
 def list_executed_samples(job: Job, operator: str, step: str) -> set[Sample]:
     numbers = {
         event.partition_index // PARTITIONS_PER_SAMPLE
@@ -107,31 +99,29 @@ def list_executed_samples(job: Job, operator: str, step: str) -> set[Sample]:
 
 def check_cache_hits(timeline: Timeline) -> Iterator[str]:
     """A hit runs no task, was computed for that cache since its deletion, and is not deleted in use."""
+    for job in timeline.jobs:
+        misses = job.final_report.get("cache_misses", [])
+        damaged_count = sum(
+            miss["branch_count"] for miss in misses if "damaged" in miss["reason"]
+        )
+        if damaged_count > job.damaged_entry_count:
+            yield f"{job} found {damaged_count} damaged entries, expected at most {job.damaged_entry_count}"
+        if any("other records" in miss["reason"] for miss in misses):
+            yield f"{job}: a spot check differed"
     jobs = list_branch_jobs(timeline)
     for job in jobs:
-        end_time = job.get_first_reply_time(*TERMINAL_STATES)
-        has_damage = any(
-            fault.time < end_time for fault in timeline.select_faults(*DAMAGE_FAULTS)
-        )
-        reasons = [miss["reason"] for miss in job.final_report.get("cache_misses", [])]
-        if not has_damage and any("damaged" in reason for reason in reasons):
-            yield f"{job} found a damaged entry, although no object was damaged"
-        if any("other records" in reason for reason in reasons):
-            yield f"{job}: a spot check differed"
         if job.get_final_state() != "completed":
             continue
         samples = set(list_accepted_samples(job.submission.kind))
         skipped_samples = samples - list_executed_samples(job, "probe-read", "start")
         cached_count = job.final_report["branch_counts"].get("cached_count", 0)
         # A recovery can undo the start of a damaged hit's branch.
-        if len(skipped_samples) > cached_count or (
-            len(skipped_samples) < cached_count and not has_damage
-        ):
+        if not 0 <= cached_count - len(skipped_samples) <= job.damaged_entry_count:
             yield f"{job} has cached_count={cached_count}, but {len(skipped_samples)} branches ran no task"
         for other in jobs:
             if (
                 job.submission.cache_name
-                and identify_cache(other) == identify_cache(job)
+                and other.identify_cache() == job.identify_cache()
                 and other.submission.time < job.get_first_reply_time()
             ):
                 skipped_samples -= list_executed_samples(other, "probe-sorted", "end")
@@ -157,10 +147,20 @@ def get_deletion_time(timeline: Timeline, name: str, generation: int) -> float:
     )
 
 
+def can_be_empty(timeline: Timeline, job: Job, time: float) -> bool:
+    """The deletion of a cache without objects is not logged. Each job has written one to uses/."""
+    return any(
+        target.startswith(f"{job.get_cache_prefix()}uses/")
+        for fault in timeline.select_faults("cache_damage")
+        if fault.time < time
+        for target in fault.targets
+    )
+
+
 def check_cache_deletions(timeline: Timeline) -> Iterator[str]:
     """A deletion is logged before its reply and its effect, and only while no job uses the cache."""
     for job in list_branch_jobs(timeline):
-        name, generation = identify_cache(job)
+        name, generation = job.identify_cache()
         if not name or generation < 0:
             continue
         deletion_time = get_deletion_time(timeline, name, generation)
@@ -172,7 +172,7 @@ def check_cache_deletions(timeline: Timeline) -> Iterator[str]:
                 and call.reply["name"] == name
                 and job.get_first_reply_time() < call.start
                 and call.end + timeline.tolerance < deletion_time
-                and not timeline.select_faults("cache_damage")
+                and not can_be_empty(timeline, job, call.end)
             ):
                 yield f"the deletion of cache={name} was acknowledged at {call.end:.3f}, before it was logged"
     for deletion in timeline.deletions:

@@ -1,6 +1,7 @@
 """Promises 2 and 3: what a saved checkpoint consists of, and that progress stays."""
 
 import math
+import re
 from collections.abc import Callable, Iterator
 
 from promises.checks.timeline import (
@@ -10,6 +11,11 @@ from promises.checks.timeline import (
     LoggedRecord,
     Timeline,
     get_earliest_effect_time,
+)
+
+# Dependency records and what is known about inputs share a job's directory with its checkpoints.
+METADATA_OBJECT = re.compile(
+    rf"{CHECKPOINT_PREFIX}\w+/(access-points|dependencies|input-\w+)/"
 )
 
 
@@ -41,6 +47,8 @@ def get_cover_time(
     job: Job, stage: int, get_time: Callable[[LoggedRecord], float]
 ) -> float:
     """Return when saved checkpoints, finished sinks and exclusions covered all consumers of `stage`."""
+    if not job.stages:
+        return -math.inf
     branch_name = job.get_stage(stage).get("branch_name")
     consumer_times = []
     for consumer in job.list_consumers(stage):
@@ -94,7 +102,7 @@ def check_checkpoint_reads(timeline: Timeline) -> Iterator[str]:
             request.operation != "GET_OBJECT"
             or not request.path.startswith(CHECKPOINT_PREFIX)
             or STORE_COPY_MARKER in request.path
-            or "/dependencies/" in request.path
+            or METADATA_OBJECT.match(request.path)
         ):
             continue
         job_id, stage_name, _ = request.path.removeprefix(CHECKPOINT_PREFIX).split("/")
@@ -164,10 +172,12 @@ def check_checkpoint_reports(timeline: Timeline) -> Iterator[str]:
             for call, report in job.observations
             if "checkpoints" in report
         ]
-        if any(len(report["checkpoints"]) != len(job.stages) for _, report in reports):
+        stage_counts = {len(report["checkpoints"]) for _, report in reports}
+        stage_count = len(job.stages) or max(stage_counts, default=0)
+        if stage_counts - {stage_count}:
             yield f"{job}: a report lists only some of the stages"
             continue
-        for stage in range(len(job.stages)):
+        for stage in range(stage_count):
             saved_time = min(
                 (
                     call.end

@@ -8,17 +8,20 @@ from promises.api_client import TERMINAL_STATES
 from promises.checks.timeline import DECISION_PREFIX, Job, Timeline
 from promises.history import Call, StoreRequest
 from promises.outputs import MANIFEST_NAME
+from promises.programs import is_program
 
 
 def check_output_bytes(timeline: Timeline) -> Iterator[str]:
     """Whatever a reader sees equals the reference and the failure-free run."""
+    # A random program has no failure-free run, so its first output replaces that.
+    expected_files = dict(timeline.settings.expected_files)
     for read in timeline.output_reads:
         for error in read.errors:
             yield f"output={read.uri}: {error}"
         if job := timeline.jobs_by_id.get(read.job_id):
-            expected = timeline.settings.expected_files.get(
-                job.submission.kind, read.files
-            )
+            if is_program(job.submission.kind) and not read.errors:
+                expected_files.setdefault(job.submission.kind, read.files)
+            expected = expected_files.get(job.submission.kind, read.files)
             if differences := {
                 path for path, _ in expected.items() ^ read.files.items()
             }:

@@ -27,7 +27,6 @@ WALL_TIME_TOLERANCE_SECONDS = 1
 SECOND_CLEANUP_SECONDS = 10
 # The fault `resume` is recorded after the signal.
 RESUME_SLACK_SECONDS = 0.5
-CORRUPTION_FAULTS = ("corrupt_disk", "partition_corruption")
 
 
 class WorkerChange(NamedTuple):
@@ -221,14 +220,14 @@ def check_cleanup(timeline: Timeline) -> Iterator[str]:
 
 
 def is_exit_excused(timeline: Timeline, event: ProcessEvent) -> bool:
-    """Whether the node's files were corrupted before `event`, or its disk was full during the process."""
+    """Whether a worker's files were corrupted before `event`, or the node's disk was full during the process."""
     full_until = -math.inf
     for fault in sorted(timeline.faults, key=lambda fault: fault.time):
         if fault.time > event.time or get_node_name(event.process) not in map(
             get_node_name, fault.targets
         ):
             continue
-        if fault.name in CORRUPTION_FAULTS:
+        if fault.name == "partition_corruption":
             return True
         if fault.name in ("full_disk", "free_disk"):
             full_until = math.inf if fault.name == "full_disk" else fault.time
@@ -250,9 +249,14 @@ def check_internal_errors(timeline: Timeline) -> Iterator[str]:
         for line in lines:
             if "scheduler" in line.lower() and "Exception" in line:
                 yield f"job={key}: {line[:500]}"
-    if not timeline.select_faults(
-        "partition_corruption", "checkpoint_corruption", "cache_damage"
-    ):
-        for job in timeline.jobs:
-            if any(name.startswith("corrupt_") for name in job.final_report):
-                yield f"{job} reports corrupt data, although none was corrupted"
+    corruptions = timeline.select_faults(
+        "partition_corruption", "checkpoint_corruption"
+    )
+    for job in timeline.jobs:
+        end_time = job.get_first_reply_time(*TERMINAL_STATES)
+        if (
+            any(name.startswith("corrupt_") for name in job.final_report)
+            and not job.damaged_entry_count
+            and all(fault.time > end_time for fault in corruptions)
+        ):
+            yield f"{job} reports corrupt data, although none was corrupted"

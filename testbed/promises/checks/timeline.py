@@ -1,11 +1,14 @@
 """Indexes a history by job, and bounds the time of each decision."""
 
 import math
+import re
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from promises.api_client import TERMINAL_STATES
 from promises.branch_reference import PARTITIONS_PER_SAMPLE
 from promises.history import (
+    CACHE_PREFIX,
     Call,
     Decision,
     ExportRead,
@@ -22,11 +25,14 @@ from promises.history import (
     Submission,
     TaskEvent,
 )
+from promises.programs import is_program
 
 DECISION_PREFIX = "cluster/state/decisions/"
 CHECKPOINT_PREFIX = "cluster/state/checkpoints/"
 # Marks a copy of one file, which shares a checkpoint's directory but is no part of it.
 STORE_COPY_MARKER = "/copy-"
+CACHE_ENTRY_ID = re.compile(r"/(?:entries|data)/([0-9a-f]+-[0-9a-f]+)")
+STORE_DAMAGE_FAULTS = ("cache_damage", "checkpoint_corruption", "output_damage")
 DELETE_OPERATIONS = ("DELETE_OBJECT", "DELETE_OBJECTS")
 WRITE_OPERATIONS = ("PUT_OBJECT", "COPY_OBJECT", "COMPLETE_UPLOAD")
 # The longest time from the start of a coordinator's process to its reading of the system clock.
@@ -45,6 +51,7 @@ class LoggedRecord:
 @dataclass
 class Job:
     submission: Submission
+    # Empty if a worker has planned the job.
     stages: list[Json]
     # These are numbered after `stages`.
     branch_stages: list[Json]
@@ -56,6 +63,8 @@ class Job:
     final_report: Json = field(default_factory=dict)
     # An upper bound of the leader's clock minus the clients' clock.
     clock_offset: float = 0
+    # An upper bound of the entries of the job's cache that were damaged before the job ended.
+    damaged_entry_count: float = 0
 
     def __str__(self) -> str:
         return f"job={self.submission.key} id={','.join(sorted(self.ids))} kind={self.submission.kind}"
@@ -106,11 +115,29 @@ class Job:
                 return record
         return None
 
+    def identify_cache(self) -> tuple[str, int]:
+        """Return the name and the generation, which is -1 without a logged submission."""
+        record = self.find_record("submitted")
+        generation = record.fields.get("cache_generation", 0) if record else -1
+        return self.submission.cache_name, generation
+
+    def get_cache_prefix(self) -> str:
+        name, generation = self.identify_cache()
+        return f"{CACHE_PREFIX}{name}/{generation}/"
+
     def is_in_cache(self, stage_index: int) -> bool:
-        """Whether the submission has found an entry for the stage's branch."""
+        """Whether the stage's branch had an entry, and has not run unless that can be damaged."""
         record = self.find_record("submitted")
         indexes = record.fields.get("found_branch_indexes", []) if record else []
-        return self.get_stage(stage_index).get("branch_index") in indexes
+        branch_index = self.get_stage(stage_index).get("branch_index")
+        return branch_index in indexes and (
+            self.damaged_entry_count > 0
+            or all(
+                self.get_stage(self.find_task_stage(event)).get("branch_index")
+                != branch_index
+                for event in self.task_events
+            )
+        )
 
     def list_reused_stages(self) -> set[int]:
         return {
@@ -224,7 +251,9 @@ class Timeline:
         jobs_by_key = {
             submission.key: Job(
                 submission,
-                self.settings.stages[submission.kind],
+                []
+                if is_program(submission.kind)
+                else self.settings.stages[submission.kind],
                 self.settings.branch_stages.get(submission.kind, []),
             )
             for submission in history.select_events(Submission)
@@ -257,6 +286,28 @@ class Timeline:
         for record in records:
             if record.fields["job_id"] in self.jobs_by_id:
                 self.jobs_by_id[record.fields["job_id"]].records.append(record)
+        for job in self.jobs:
+            job.damaged_entry_count = self.count_damaged_entries(job)
+
+    def count_damaged_entries(self, job: Job) -> float:
+        """An entry is a copy of its job's objects, so damage to those can reach any entry."""
+        if not job.submission.cache_name:
+            return 0
+        source_ids = [
+            job_id
+            for job_id, other in self.jobs_by_id.items()
+            if other.identify_cache() == job.identify_cache()
+        ]
+        end_time = job.get_first_reply_time(*TERMINAL_STATES)
+        entry_ids = set()
+        for fault in self.select_faults(*STORE_DAMAGE_FAULTS):
+            for target in fault.targets if fault.time < end_time else ():
+                if fault.name != "cache_damage":
+                    if any(job_id in target for job_id in source_ids):
+                        return math.inf
+                elif target.startswith(job.get_cache_prefix()):
+                    entry_ids.update(CACHE_ENTRY_ID.findall(target))
+        return len(entry_ids)
 
     def list_logged_records(self) -> list[LoggedRecord]:
         """A killed store can apply a write without logging it; its neighbors then bound it."""

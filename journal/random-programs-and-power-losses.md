@@ -1,0 +1,57 @@
+# Random programs and power losses in the promise checker
+
+## Problem
+
+Release 0.5.0 passed 100 seeds of the checker, and then independent testers found wrong answers in it. The checker's jobs were fixed, and each used few features.
+It ran no SQL, Python, split gzip or side file, its damage always changed an ETag, and a killed process kept its page cache.
+
+## Random programs (seeds from 24000)
+
+A program has two lists of steps over rows of two numbers. `ProgramJob.java` and `program_queries.py` translate it, and `program_reference.py` interprets it with lists.
+No step depends on the order of rows, so the reference needs no knowledge of partitions. The order is checked by comparing the files of equal programs.
+
+Workers plan these jobs. Capturing their graphs, as for the other jobs, would cost a client JVM per program, and SQL has no graph on the client. The price is that the checks which need the graph do not apply.
+
+These runs on 0.5.0 (d591aa92) fail `output_bytes`. A seed does not fix the timing, so the table has every completed run of the last two revisions of the faults. The load average was 200 to 260 on 32 cores.
+
+| Bug | Seed | Result |
+| --- | --- | --- |
+| [A divided gzip task in a branch](bugs/branch-task-reads-gzip-bytes-as-its-table.md) | 24003 | 15,839 of 16,000 rows of the split sample were wrong. Without any fault, 12,833 were. A later job took 13,990 wrong rows from the cache. |
+| | 24001 | 3,644 of 14,420 rows were absent, and 14,035 others present. |
+| [A killed process of a command](bugs/killed-process-output-is-committed.md) | 24007 | After SIGKILL to `awk`, all 100 sums of one sample were wrong, also in a later job with that cache. |
+| [Damage behind an ETag](bugs/damage-behind-unchanged-etag.md) | 24007 | Three jobs published four cached files with one wrong row each. |
+| | 24003 | A published gzip file failed its CRC. |
+| None | 24003 | One earlier run passed. It ended 7 jobs, and none of its attempts to signal a command or to damage an entry found a target. |
+
+What did not work:
+
+- **A shared table hid the first bug.** The small samples had loaded it on every worker before the large one was divided. Program 0 now reads the table in each branch.
+- **More damage found less.** With up to eight flipped bits every second, each entry also had a damaged partition or file list, which 0.5.0 notices. An entry now gets one flipped bit.
+- **Outages left few jobs.** With two threads of the usual faults, a loaded machine ended three jobs in a run. One thread now has only the two new faults, and the faults continue until ten jobs have ended.
+- Two scans of `/proc`, to choose a process and then to kill it, missed most commands under load. Matching by name alone once ended the checker's own child between `fork` and `exec`.
+- Purely random steps seldom put a side input into the stage that reads the split file. So each seed has one such program, and one with a command.
+
+## Power losses (seeds from 21000)
+
+The coordinators and the store have ext4 on loop devices. After SIGKILL, `EXT4_IOC_SHUTDOWN` stops the file system without writing its journal, and it is mounted again.
+Copying the image instead is not atomic while ext4 writes. Loop devices need root, so `bin/test` leaves this to `PowerLossTest`. A loop device never reorders or tears a write;
+the damage that follows some power losses stands for that.
+
+A campaign of 100 seeds is in progress.
+
+## Restored checks
+
+| Check | Excused before | Excused now |
+| --- | --- | --- |
+| `cache_deletions` | Every unlogged deletion in a run with `cache_damage` | One after damage to that generation's `uses/`, since the deletion of an empty cache is not logged |
+| `cache_hits` | Any number of "damaged" misses, and of hits that ran, after any damage | As many as entries of that generation were damaged. Damage to the checkpoints or parts of a job with that cache still excuses all. |
+| `checkpoint_retention` | A release before any branch that the lookup had found | Only if that branch ran no task, or an entry was damaged |
+| `internal_errors` | Reported corruption anywhere in a run with damage; the exit of a coordinator with a corrupt disk | Corruption after damage that preceded the job's end, and for a cache only in its jobs; no such exit |
+| `cache_damage`, `checkpoint_corruption` | They always changed the ETag. | Half of the objects keep it. |
+| `ResumeIT` | A dependency record was only deleted. | It is also overwritten. |
+
+These stay:
+
+- `no_rollback` excuses the stages that feed a damaged output. Their checkpoints are released in memory before that is logged, and the job's end can supersede the record.
+- `output_damage` changes the ETag, because a job's own S3 part [rests on the store's durability](bugs/damage-behind-unchanged-etag.md#the-exception-a-jobs-own-s3-parts).
+- `checkpoint_reads` omits dependency records and access points, which belong to no checkpoint.
