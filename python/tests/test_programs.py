@@ -736,6 +736,41 @@ def test_results_of_getters_have_the_changes_of_the_program(
         """)
 
 
+def test_wrapper_of_a_compiled_function_calls_the_original(program: Program) -> None:
+    # The worker's import repeats this replacement, which must not be wrapped again.
+    program.write_file(
+        "rounding.py",
+        """
+        import math
+        compute_floor = math.floor
+        math.floor = lambda value: compute_floor(value) + 10
+        """,
+    )
+    program.run_script("""
+        import builtins, functools, io, math, numpy, rounding
+        builtins.print = functools.partial(print, end="!")
+        compute_mean = numpy.mean
+        numpy.mean = lambda values: compute_mean(values) + 1
+        compute_log = math.log
+        math.log = math.log2
+        def evaluate():
+            print("text", file=(output := io.StringIO()))
+            return (
+                output.getvalue(), numpy.mean([1, 3]), math.log(8), compute_log(8),
+                math.floor(1.5), rounding.compute_floor(1.5),
+            )
+        compare_results(evaluate)
+        """)
+
+
+def test_failure_is_reported_although_print_is_replaced(program: Program) -> None:
+    program.run_script("""
+        import builtins
+        builtins.print = lambda *values, **options: None
+        expect_failure(lambda: 1 / 0, "ZeroDivisionError")
+        """)
+
+
 def test_settings_of_common_libraries_are_sent(program: Program) -> None:
     program.run_script("""
         import calendar, csv, time, numpy, pandas

@@ -8,7 +8,7 @@ import inspect
 import os
 import sys
 import types
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -54,6 +54,9 @@ class LibraryUsage:
                 _LIBRARIES_BY_METHOD[name]
                 for name in _LIBRARIES_BY_METHOD.keys() & names
             )
+
+    def get_changed_variables(self) -> Container[Variable]:
+        return self._changes.variables
 
     def select_variables(
         self, excluded_variables: set[Variable], is_sent: Callable[[Variable], bool]

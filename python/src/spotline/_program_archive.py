@@ -78,13 +78,17 @@ class _ProgramCollector:
         self._subclasses: list[type] = []
         self._dependent_definitions: list[Variable] = []
         self._libraries = LibraryUsage(modules)
+        self._replaced_variables: set[Variable] = set()
         self._add_value(None, function, accepts_locks=False)
         while self._add_reachable_items():
             pass
 
     def _create_pickler(self, *, accepts_locks: bool = True) -> ValuePickler:
         return ValuePickler(
-            self._modules.is_own, self._modules.is_script, accepts_locks=accepts_locks
+            self._modules.is_own,
+            self._modules.is_script,
+            accepts_locks=accepts_locks,
+            library_variables=self._libraries.get_changed_variables(),
         )
 
     def _add_value(
@@ -93,6 +97,7 @@ class _ProgramCollector:
         pickler = self._create_pickler(accepts_locks=accepts_locks)
         pickler.dump_value(value)
         self._copied_objects.setdefault(variable, {}).update(pickler.copied_objects)
+        self._replaced_variables |= pickler.replaced_variables
         self._texts.update(filter(self._modules.is_own, pickler.texts))
         if isinstance(value, types.CodeType):
             self._add_read_names(value)
@@ -396,6 +401,10 @@ class _ProgramCollector:
                 key: self._create_pickler().dump_value(value)
                 for key, value in self._libraries.get_settings().items()
             },
+            "replaced_functions": sorted(
+                (variable.module_name, str(variable.steps[0]))
+                for variable in self._replaced_variables
+            ),
             "decimal_context": decimal_context,
             "groups": groups,
         }

@@ -21,7 +21,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, TypedDict
 
-from .pickling import ValuePickler, ValueUnpickler
+from .pickling import ORIGINAL_FUNCTIONS, ValuePickler, ValueUnpickler
 from .settings import restore_setting
 from .variables import (
     CALL_STEP,
@@ -62,6 +62,8 @@ class Manifest(TypedDict):
     # What the program has changed of `os.environ`, and the pickled values of `settings.SETTINGS`.
     environment: dict[str, str]
     settings: dict[tuple[str, str], bytes]
+    # By module and name, the compiled functions that the program has replaced and still uses.
+    replaced_functions: list[tuple[str, str]]
     decimal_context: decimal.Context
     # The values of the last group end with the function.
     groups: list[VariableGroup]
@@ -275,6 +277,12 @@ class _Program:
 
     def _import_modules(self) -> None:
         os.environ.update(self.manifest["environment"])
+        # The import of a module can repeat a replacement.
+        for module_name, name in self.manifest["replaced_functions"]:
+            with contextlib.suppress(ImportError, AttributeError):
+                ORIGINAL_FUNCTIONS[Variable(module_name, (name,))] = getattr(
+                    importlib.import_module(module_name), name
+                )
         for name in self.manifest["imported_names"]:
             importlib.import_module(name)
         # On a shared volume, a module can have put the client's files before the side files.

@@ -16,7 +16,7 @@ import re
 import sys
 import threading
 import types
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import Any, TypeVar
 
 import cloudpickle
@@ -41,6 +41,9 @@ _LIBRARY_SINGLETONS = (
     (dataclasses.__name__, "_HAS_DEFAULT_FACTORY"),
 )
 
+# On a worker, the compiled functions of libraries before the program's replacements.
+ORIGINAL_FUNCTIONS: dict[Variable, object] = {}
+
 
 class _Call:
     """Is loaded as the result of a call, which runs once for all references to this object."""
@@ -56,6 +59,10 @@ def _get_attribute(module_name: str, qualified_name: str) -> Any:
     return functools.reduce(
         getattr, qualified_name.split("."), importlib.import_module(module_name)
     )
+
+
+def _get_original_function(module_name: str, name: str) -> object:
+    return ORIGINAL_FUNCTIONS[Variable(module_name, (name,))]
 
 
 def _create_cell() -> types.CellType:
@@ -102,6 +109,7 @@ _HELPERS = (
     _fill_definition,
     _fill_wrapper,
     _create_cached_function,
+    _get_original_function,
 )
 
 
@@ -157,7 +165,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     `is_own` tells whether a module is the program's, and `is_script` whether a worker cannot
     import it. The caller registers the latter with cloudpickle. The function or class in
-    `copied_variable` is a value too, with the definitions inside it.
+    `copied_variable` is a value too, with the definitions inside it. `library_variables` are
+    those that the program assigns.
     """
 
     def __init__(
@@ -167,6 +176,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         *,
         accepts_locks: bool = True,
         copied_variable: Variable | None = None,
+        library_variables: Container[Variable] = (),
     ) -> None:
         self._buffer = io.BytesIO()
         super().__init__(self._buffer)
@@ -174,6 +184,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._is_script = is_script
         self._accepts_locks = accepts_locks
         self._copied_variable = copied_variable
+        self._library_variables = library_variables
+        # The keys of `ORIGINAL_FUNCTIONS` that the pickle needs.
+        self.replaced_variables: set[Variable] = set()
         self._class_numbers_by_id: dict[int, int] = {}
         self._substitutes: dict[int, Any] = {
             id(vars(sys.modules[module_name]).get(name)): _Call(
@@ -280,6 +293,12 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 ".".join(map(str, definition.steps)),
             )
         reduction = self._reduce_callable(value)
+        if reduction is NotImplemented and (
+            variable := self._find_replaced_variable(value)
+        ):
+            self.references.append(value)
+            self.replaced_variables.add(variable)
+            return _get_original_function, (variable.module_name, *variable.steps)
         is_copied = (
             reduction is not NotImplemented and len(reduction) == _FULL_REDUCTION_LENGTH
         )
@@ -311,6 +330,20 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             code_module_name
         )
         return None if is_script else definition
+
+    def _find_replaced_variable(self, value: Any) -> Variable | None:
+        """Returns the variable by which pickle would name `value`, if the program has replaced it."""
+        variable = Variable(
+            str(getattr(value, "__module__", "")),
+            (str(getattr(value, "__qualname__", "")),),
+        )
+        is_replaced = (
+            variable in self._library_variables
+            and variable.get_value() is not value
+            and not isinstance(value, type | types.FunctionType)
+            and isinstance(value.__reduce_ex__(self.proto), str)
+        )
+        return variable if is_replaced else None
 
     def _is_copied(self, value: Any) -> bool:
         definition = find_definition(value) if self._copied_variable else None

@@ -66,6 +66,12 @@ class UsageError(Exception):
     """A failure whose traceback would show only this file."""
 
 
+def write_log(text: str) -> None:
+    """The function's program can have replaced `print`, which `traceback` uses too."""
+    sys.stderr.write(text + "\n")
+    sys.stderr.flush()
+
+
 def restart_with_variables(core_count: str) -> None:
     """Python and its libraries read these at their start, and an image inherits no variable."""
     variables = {
@@ -279,7 +285,7 @@ class Runner:
     def serve_batches(self) -> None:
         self.write_status(FINISHED_STATUS, accepts_batch=True)
         if not self.can_fork:
-            print(
+            write_log(
                 "Loading the function has started threads, so each batch needs a new interpreter"
             )
             self.write_status(self.run_batch(is_first=False), accepts_batch=False)
@@ -354,7 +360,7 @@ def wait_for_log() -> None:
 
 def report_imports(module_names: list[str]) -> None:
     if len(module_names) >= MIN_REPORTED_IMPORT_COUNT:
-        print(
+        write_log(
             f"Each batch imports {len(module_names)} modules again, such as {module_names[0]};"
             " import them at the top of a module, or in the constructor of a class"
         )
@@ -362,12 +368,11 @@ def report_imports(module_names: list[str]) -> None:
 
 def exit_like_child(status: int) -> NoReturn:
     if status < 0:
-        print(
-            f"the function's process was killed by {signal.Signals(-status).name}",
-            flush=True,
+        write_log(
+            f"the function's process was killed by {signal.Signals(-status).name}"
         )
     elif status == 0:
-        print("the function ended its process instead of returning", flush=True)
+        write_log("the function ended its process instead of returning")
     os._exit(128 - status if status < 0 else status or 1)
 
 
@@ -376,17 +381,16 @@ def report_failure(error: BaseException) -> None:
     if isinstance(error, UsageError) or (
         results and isinstance(error, results.ResultError)
     ):
-        print(error, file=sys.stderr)
+        write_log(str(error))
         return
     entry = error.__traceback__
     while entry is not None and entry.tb_frame.f_globals is globals():
         entry = entry.tb_next
-    traceback.print_exception(type(error), error, entry)
+    write_log("".join(traceback.format_exception(type(error), error, entry)).rstrip())
     if isinstance(error, ModuleNotFoundError):
-        print(
+        write_log(
             f"{sys.executable} on the worker lacks the module {error.name}; install it there,"
-            " or provide it as a side file or in an environment",
-            file=sys.stderr,
+            " or provide it as a side file or in an environment"
         )
 
 
