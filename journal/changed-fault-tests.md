@@ -312,3 +312,5 @@ A second reader (a model), who wrote none of the changes, compared each test tha
 | `ObjectStoreContract.skipsNoDirectoryForTheNameOfAMarkerOrTemporaryFile`, `PartitionDirectoriesTest` | `type=x~` is refused instead of read, and `type=~` is read. | As strict: the old assertion required the bug, and no directory is skipped silently. |
 | `BatchFunctionIT.reusesTheStageUntilAModuleOrAFileOfOneBatchChanges` | Restores a data file's time with its content. | Slightly weaker, and justified: that time is now a dependency. The file's first edit changes both, so it no longer shows that the content is compared. |
 | `mutants.py`, `decision_log.py` | Follow a renamed variable and the packed completion record | As strict. |
+
+Second readers (models) also found `FrozenCluster` as strict, since only `editSubmissions` was split, `RegionReadsTest` as strict, and `InterruptedPublicationIT` and `LargeGzipJob` stricter. All four verdicts are from reading.
