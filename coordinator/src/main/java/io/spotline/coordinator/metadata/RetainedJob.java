@@ -299,6 +299,13 @@ final class RetainedJob {
                 report.setSavedCheckpointCount(report.getSavedCheckpointCount() + 1);
             }
         }
+        // The report lists no stage of a branch.
+        long savedCount =
+                sequencesBySlot.keySet().stream()
+                        .filter(slot -> slot.kind() == RecordCase.CHECKPOINT_SAVED)
+                        .count();
+        report.setSavedCheckpointCount(
+                Math.max(report.getSavedCheckpointCount(), (int) savedCount));
         return result.build();
     }
 

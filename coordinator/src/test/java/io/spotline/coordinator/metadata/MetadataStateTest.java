@@ -211,6 +211,28 @@ class MetadataStateTest {
     }
 
     @Test
+    void finalReportCountsTheLateCheckpointOfABranch() {
+        submitJob(1, "", "s3://b/out");
+        for (int stageIndex : new int[] {7, 8}) {
+            applyRecord(
+                    createRecord(1)
+                            .setCheckpointSaved(
+                                    CheckpointSaved.newBuilder().setStageIndex(stageIndex)));
+        }
+
+        applyRecord(
+                createRecord(1)
+                        .setJobEnded(
+                                JobReport.newBuilder()
+                                        .setState(JobStates.FAILED)
+                                        .setSavedCheckpointCount(1)));
+
+        JobReport end =
+                state.findJob(1).orElseThrow().records().getLast().getRecord().getJobEnded();
+        assertThat(end.getSavedCheckpointCount()).isEqualTo(2);
+    }
+
+    @Test
     void logsCheckpointsOfFinalReportAndDropsThemAfterCleanup() {
         submitJob(1, "", "s3://b/out");
         long loggedSequence = state.getPosition().getSequence();
