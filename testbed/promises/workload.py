@@ -46,6 +46,9 @@ class SubmissionCapture(http.server.BaseHTTPRequestHandler):
         self.send_json(200, {})
 
     def do_POST(self) -> None:
+        if self.path.endswith("/withdraw"):
+            self.send_json(200, {})
+            return
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         self.requests[request["arguments"]["kind"]] = request
         self.send_json(400, {"code": "invalid_request", "message": "captured"})

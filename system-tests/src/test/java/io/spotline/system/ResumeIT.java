@@ -28,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a resumed job reuses, and that it reuses nothing stale. The tests share one cluster. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -450,6 +452,23 @@ class ResumeIT {
         checkRerun(resumed, "tool", "withoutTracing");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3600})
+    void onlyAJobWithRetentionDigestsTheFilesOfItsCommands(int retentionSeconds) throws Exception {
+        String jobId =
+                fixture.startHeldJob(
+                        fixture.buildFixedJar(),
+                        createOptions("lineage").setRetentionSeconds(retentionSeconds));
+
+        boolean hasRecords =
+                fixture.listObjects(JobReport.newBuilder().setJobId(jobId).build()).stream()
+                        .anyMatch(object -> object.uri().contains("/dependencies/"));
+
+        fixture.releaseHeldJob();
+        fixture.checkFixedOutput(cluster.awaitState(jobId, JobStates.COMPLETED));
+        assertThat(hasRecords).isEqualTo(retentionSeconds > 0);
+    }
+
     @Test
     void resumedJobWithoutRetentionChecksItsPrograms() throws Exception {
         Path jar = fixture.buildFixedJar();
@@ -490,8 +509,10 @@ class ResumeIT {
         checkRerun(resumeChangedJob(previous, jar, Map.of()), "tool", "tool.sh has changed");
     }
 
-    @Test
-    void secondResumptionUsesTheRecordsOfTheFirstJobUntilTheyAreLost() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void secondResumptionUsesTheRecordsOfTheFirstJobUntilTheyAreLost(boolean isDeleted)
+            throws Exception {
         Path jar = fixture.buildFixedJar();
         JobReport first = completeRetainedJob(jar);
         JobReport second =
@@ -501,11 +522,16 @@ class ResumeIT {
         JobReport third = fixture.completeJob(jar, createResumeOptions(second), Map.of());
         assertThat(findStage(third, "tool").getReused()).isTrue();
 
-        cluster.store.deleteObjects(
-                fixture.listObjects(first).stream()
-                        .map(ObjectInfo::uri)
-                        .filter(uri -> uri.contains("/dependencies/"))
-                        .toList());
+        for (ObjectInfo object : fixture.listObjects(first)) {
+            if (!object.uri().contains("/dependencies/")) {
+                continue;
+            }
+            if (isDeleted) {
+                cluster.store.deleteObject(object.uri());
+            } else {
+                cluster.store.putBytes(object.uri(), new byte[(int) object.length()]);
+            }
+        }
 
         JobReport fourth = fixture.completeJob(jar, createResumeOptions(second), Map.of());
         checkRerun(fourth, "tool", "is missing or damaged");
