@@ -6,6 +6,7 @@ Found by an independent tester (a model) of the clients, in 0.5.0. The tests are
 | --- | --- | --- | --- |
 | 128 of 1,000 digests in a numpy array were truncated. | pyarrow ends numpy's strings at a NUL. | They become lists first. | `test_results.py` |
 | Nanoseconds, and the time of a datetime after a date, were dropped. | pyarrow infers a list's type, and truncates to it. | Python values for a temporal type are checked, also in parameters. | The same, and `test_frames.py` |
+| `[numpy.float16(0.75), 0]` became two zeros, and masked arrays in a list lost their masks. A second tester found these in 0.6.0 before its release. | pyarrow casts mixed numpy values to a type that it infers. | A column with mixed numpy values is converted to Python values first. The check makes a list of a million integers take 43 ms instead of 27. | `test_results.py` |
 | Invalid UTF-8 became U+FFFD. | Nothing validated the result. | Full validation | `test_results.py` |
 | Integers for a decimal, 0.5 for `float32`, reordered struct fields and nested categories were refused. | One cast of the whole type had to be safe. | Conversion is recursive, and compares the values where a cast can round. | The same |
 | `5 / Decimal("2")` was 2. | The parameter's digits chose its type. | It is sent as `2.0`, so its scale is 1. | `test_frames.py` |

@@ -71,6 +71,30 @@ def test_numpy_strings_keep_their_nul_characters(session: spotline.Session) -> N
     }
 
 
+def test_mixed_numpy_values_keep_their_fractions_and_masks(
+    session: spotline.Session,
+) -> None:
+    half = numpy.float16(0.75)
+    masked = numpy.ma.masked_array([1, -9], [False, True])
+    cases: dict[str, tuple[Any, Any, Any]] = {
+        "halves": ("double", [half, 0], [0.75, 0]),
+        "series": ("double", pandas.Series([half, 0], dtype=object), [0.75, 0]),
+        "list": (pyarrow.list_(pyarrow.float64()), [[half], [0]], [[0.75], [0]]),
+        "struct": (
+            pyarrow.struct({"a": "double"}),
+            [{"a": half}, {"a": 0}],
+            [{"a": 0.75}, {"a": 0}],
+        ),
+        "masked": (pyarrow.list_(pyarrow.int64()), [masked, None], [[1, None], None]),
+    }
+
+    assert convert_result(
+        session,
+        {name: case[1] for name, case in cases.items()},
+        {name: case[0] for name, case in cases.items()},
+    ) == {name: case[2] for name, case in cases.items()}
+
+
 def test_pandas_keeps_its_missing_values(session: spotline.Session) -> None:
     day = datetime.date(2026, 1, 1)
     frame = pandas.DataFrame(

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import datetime
+import itertools
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
@@ -136,6 +137,49 @@ def has_type(arrow_type: Any, *predicates: Any) -> bool:
     )
 
 
+def has_mixed_numpy_values(values: Any, value_type: Any, numpy: Any) -> bool:
+    """pyarrow casts such values to one that it infers, and ignores the masks of arrays."""
+    classes = set(map(type, values)) - {type(None)}
+    if any(issubclass(kind, (numpy.generic, numpy.ndarray)) for kind in classes):
+        if classes == {numpy.ndarray}:
+            dtypes = {value.dtype for value in values if value is not None}
+            return len(dtypes) > 1 or numpy.dtype(object) in dtypes
+        return len(classes) > 1 or issubclass(classes.pop(), numpy.ndarray)
+    if pa.types.is_list(value_type):
+        sequences = (value for value in values if isinstance(value, (list, tuple)))
+        items = list(itertools.chain.from_iterable(sequences))
+        return has_mixed_numpy_values(items, value_type.value_type, numpy)
+    return pa.types.is_struct(value_type) and any(
+        has_mixed_numpy_values(
+            [value.get(field.name) for value in values if isinstance(value, dict)],
+            field.type,
+            numpy,
+        )
+        for field in value_type
+    )
+
+
+def convert_numpy_value(value: Any, numpy: Any) -> Any:
+    if value is numpy.ma.masked:
+        return None
+    if isinstance(value, (numpy.generic, numpy.ndarray)):
+        if value.dtype.kind in "mM":
+            # `tolist` would make integers of nanoseconds.
+            return (
+                [convert_numpy_value(item, numpy) for item in value]
+                if value.ndim
+                else value
+            )
+        if value.dtype.kind != "O":
+            return value.tolist()
+        value = value.tolist()
+    if isinstance(value, (list, tuple)):
+        return [convert_numpy_value(item, numpy) for item in value]
+    if isinstance(value, dict):
+        return {name: convert_numpy_value(item, numpy) for name, item in value.items()}
+    return value
+
+
 def prepare_values(values: Any, value_type: Any) -> Any:
     """Returns Python or numpy values that pyarrow converts exactly, or raises ValueError."""
     kinds = pa.types
@@ -149,11 +193,18 @@ def prepare_values(values: Any, value_type: Any) -> Any:
     is_nested_text = value_type.num_fields > 0 and has_type(
         value_type, kinds.is_string, kinds.is_binary
     )
-    if dtype_kind != "O" or not (
-        is_nested_text or has_type(value_type, kinds.is_temporal)
-    ):
+    if dtype_kind != "O":
         return values
-    prepared = [prepare_value(value, value_type) for value in values]
+    prepared = list(values) if isinstance(values, Iterator) else values
+    numpy = sys.modules.get("numpy")
+    # The strings and categories of pandas have the kind of objects too.
+    has_objects = dtype is None or str(dtype) == "object"
+    if numpy and has_objects and has_mixed_numpy_values(prepared, value_type, numpy):
+        prepared = [convert_numpy_value(value, numpy) for value in prepared]
+    if is_nested_text or has_type(value_type, kinds.is_temporal):
+        prepared = [prepare_value(value, value_type) for value in prepared]
+    if prepared is values:
+        return values
     pandas = sys.modules.get("pandas")
     # In the columns of pandas, NaN is null.
     if pandas and isinstance(
