@@ -797,14 +797,17 @@ def test_settings_of_common_libraries_are_sent(program: Program) -> None:
 
 
 def test_unused_changes_are_not_sent(library_program: Program) -> None:
+    library_program.write_file("site-packages/corpora.py", "path = []")
     source = """
         import logging, scaling, tempfile, uuid
         scaling.FACTOR = os.environ["SECRET"] = uuid.uuid4().hex
         tempfile.tempdir = scaling.FACTOR
+        import corpora
+        corpora.path.append(scaling.FACTOR)
         logging.basicConfig(datefmt=scaling.FACTOR)
         def evaluate():
             os.environ["HOME"] += "/cache"
-            return tempfile.gettempdir(), logging.info("")
+            return tempfile.gettempdir(), logging.info(""), corpora.path
         print_identity(evaluate)
         """
 

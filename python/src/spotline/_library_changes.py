@@ -49,6 +49,8 @@ _PROCESS_LIBRARIES = {
 _SETTER_NAME = re.compile(
     "_*(set|config|register|add_|update|use|enable|disable|override).*"
 )
+# A list such as `nltk.data.path` starts with the directories of its machine.
+_SEARCH_PATH_NAME = re.compile(r"(?i).*[._]paths?_*")
 _MAX_CALL_DEPTH = 3
 _ABSENT = object()
 
@@ -172,6 +174,8 @@ class LibraryChanges:
                 return None
             variable = variable or self._variables_by_id.get(id(owner))
         if not (variable and self._is_uncompared(variable)):
+            return None
+        if step == CONTENT_STEP and _SEARCH_PATH_NAME.fullmatch(str(variable)):
             return None
         variable = variable.create_child(step)
         with contextlib.suppress(Exception):
