@@ -9,7 +9,8 @@ Regressions of the [fixes toward PostgreSQL](sql-differs-from-postgresql.md), fo
 | `LIMIT 2.`, `substring(s, $start, $count)` and `FETCH FIRST ROW ONLY` were refused | A respelling as a cast; the refusal of patterns; Calcite's grammar | Each is accepted |
 | `COPY` of a product of two `DECIMAL(38, 18)` failed from 100 on | The type was `DECIMAL(38, 36)` | The type keeps 14 integer digits, and is written as `DECIMAL(38, 24)`, exactly or with an error |
 
-**The series.** Every query that PostgreSQL answers keeps its value. For that, the `sum` of a widened term is a `BIGINT`, so that `sum(i * i) / count(*)` truncates. A sum above 2^63 needs `i::BIGINT`, unlike in 0.5.0.
+**The series.** The `sum` of a widened term is a `BIGINT`, so that `sum(i * quantity) / count(*)` truncates as in PostgreSQL. But `sum(i * i)` of four million rows then overflowed.
+So a term of only series and literals that exceeds 2^36 has an exact sum, as in 0.5.0. PostgreSQL answers that only if a filter leaves the few small values, and its quotient then differs.
 
 **The product.** Parquet allows 76 digits, but Spark and Trino read 38, and so does `@Decimal`. Rounding, as Spark does, would change values silently.
 A product below 100 with over 24 significant decimals, which 0.5.0 wrote, now needs a cast to `DECIMAL(38, 36)`.

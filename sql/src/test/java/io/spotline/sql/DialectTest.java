@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DialectTest {
     private static QueryChecker checker;
@@ -63,6 +64,8 @@ class DialectTest {
                     WITH w AS (SELECT i + 1 AS j, min(i) AS k FROM generate_series(99999, 99999) g(i) GROUP BY i) SELECT j * j, k * c FROM w, (VALUES (100000)) v(c) => [10000000000,9999900000]
                     SELECT sum(a), sum(b) FROM (VALUES 1, 2) x(a), (VALUES ROW(3)) y(b) CROSS JOIN (VALUES -1) z(c) WHERE a IN (VALUES 1, 2 UNION ALL VALUES 7) => [3,6]
                     SELECT (values - 1), abs(values), (values) FROM (SELECT 2 AS values) v LIMIT 1. => [1,2,2]
+                    SELECT (i & 255) * 100000000, greatest(i, 5) * 100000 FROM generate_series(99999, 99999) g(i) => [15900000000,9999900000]
+                    SELECT sum(i * i) FROM generate_series(2147483640, 2147483642) g(i) => [13835057965087850645]
                     SELECT 0.3 / 0.1, round(1.005::DOUBLE, 2), 2.5::INT, 2.5::DOUBLE::INT => [3,1.01,3,2]
                     SELECT 1e15::DOUBLE, 1e14::DOUBLE, 1e-5::DOUBLE, 'NaN'::DOUBLE > 1e308, 1.0::DOUBLE::TEXT => [1e+15,100000000000000,1e-05,true,"1"]
                     SELECT sum(x) FROM (VALUES (9223372036854775807), (9223372036854775807)) v(x) => [18446744073709551614]
@@ -288,6 +291,30 @@ class DialectTest {
         assertThat(
                         checker.queryLines(
                                 "SELECT y FROM (VALUES (0), (1)) v(x), LATERAL (SELECT max(i / x) AS y FROM generate_series(1, 2) i) WHERE x > 0"))
+                .containsExactly("[2]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT y FROM shares WHERE x > 0",
+                "SELECT y FROM shares WHERE y > 0 AND x <> 0",
+                "SELECT y FROM shares JOIN (VALUES (1)) w(k) ON k = x AND x > 0"
+            })
+    void guardsALateralSubqueryByTheConditionOfAnEnclosingQuery(String query) throws Exception {
+        String view =
+                "CREATE VIEW shares AS SELECT * FROM (VALUES (0), (1)) v(x), LATERAL (SELECT max(i / x) AS y FROM generate_series(1, 2) i) s;";
+        assertThat(checker.queryLines(view + query)).containsExactly("[2]");
+    }
+
+    @Test
+    @ExpectedToFail("A condition that accepts null could be meant for the rows of an outer join.")
+    void guardsALateralSubqueryByANullAcceptingConditionOfAnEnclosingQuery() throws Exception {
+        assertThat(
+                        checker.queryLines(
+                                """
+                WITH shares AS (SELECT * FROM (VALUES (0), (1)) v(x), LATERAL (SELECT max(i / x) AS y FROM generate_series(1, 2) i) s)
+                SELECT y FROM shares WHERE coalesce(x, 1) > 0"""))
                 .containsExactly("[2]");
     }
 

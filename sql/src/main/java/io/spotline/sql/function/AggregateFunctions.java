@@ -225,7 +225,8 @@ public final class AggregateFunctions {
     private Expression sumValues(Expression argument) {
         Expression value = ScalarFunctions.resolveNumber(argument);
         if (value.type() == INTEGER
-                || Provenance.deriveFrom(value) instanceof Provenance.SeriesTerm) {
+                || (Provenance.deriveFrom(value) instanceof Provenance.SeriesTerm term
+                        && term.hasIntegerSum())) {
             return addFold(Casts.castValue(value, BIGINT), Integers.class, "add");
         }
         return value.type().isFloatingPoint()

@@ -90,7 +90,7 @@ public enum Arithmetic {
      */
     private boolean needsWideTerm(Expression left, Expression right) {
         return Provenance.deriveFromIntegers(getMethodName(), List.of(left, right))
-                        instanceof Provenance.SeriesTerm(double maxMagnitude)
+                        instanceof Provenance.SeriesTerm(double maxMagnitude, _)
                 && (left.type() == BIGINT
                         || right.type() == BIGINT
                         || (maxMagnitude > Integer.MAX_VALUE && this != DIVIDE && this != MODULO));

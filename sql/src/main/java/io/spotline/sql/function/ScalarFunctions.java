@@ -537,8 +537,8 @@ public final class ScalarFunctions {
                         Integers.class,
                         methodName,
                         BIGINT,
-                        Casts.coerceValue(arguments.getFirst(), BIGINT),
-                        Casts.coerceValue(arguments.getLast(), BIGINT));
+                        Casts.coerceValue(Casts.widenInteger(arguments.getFirst()), BIGINT),
+                        Casts.coerceValue(Casts.widenInteger(arguments.getLast()), BIGINT));
         return Casts.castValue(bits, Casts.findIntegerType(arguments));
     }
 

@@ -148,11 +148,36 @@ final class FilterPushdown {
         }
         return new Plan.Join(
                         kind,
-                        pushFilters(join.left(), left),
-                        pushFilters(join.right(), right),
+                        pushFilters(
+                                kind == JoinKind.INNER
+                                        ? restrictDomains(join.left(), right)
+                                        : join.left(),
+                                left),
+                        pushFilters(restrictDomains(join.right(), left), right),
                         Operation.createAnd(inside),
                         join.mark())
                 .addFilter(above);
+    }
+
+    /**
+     * Applies the {@code conditions} of a join's other side to its copies in {@code plan}. Only the
+     * domain of a correlated subquery, which is an aggregate, has the columns of that side.
+     */
+    private static Plan restrictDomains(Plan plan, List<Expression> conditions) {
+        if (conditions.isEmpty() || plan instanceof Plan.Shared) {
+            return plan;
+        } else if (!(plan instanceof Plan.Aggregate)) {
+            return plan.mapInputs(input -> restrictDomains(input, conditions));
+        }
+        List<Expression> remaining = new ArrayList<>(conditions);
+        // A condition that accepts null could be meant for the rows that an outer join has added.
+        remaining.removeIf(
+                condition ->
+                        Failures.mayFail(condition)
+                                || !Nullability.rejectsNulls(condition, condition.findColumns()));
+        List<Expression> applicable =
+                takeConditions(remaining, new HashSet<>(plan.getInputs().getFirst().getColumns()));
+        return plan.mapInputs(input -> restrictDomains(input, remaining).addFilter(applicable));
     }
 
     private static Plan narrowKind(

@@ -32,8 +32,18 @@ public sealed interface Provenance {
     /**
      * A term of {@code generate_series} that is an INTEGER in PostgreSQL. It is computed as BIGINT
      * if {@code maxMagnitude} exceeds that type.
+     *
+     * @param isTight whether the bound derives only from series and literals
      */
-    record SeriesTerm(double maxMagnitude) implements Provenance {}
+    record SeriesTerm(double maxMagnitude, boolean isTight) implements Provenance {
+        // PostgreSQL overflows for nearly all rows of a larger term, so it has no result to follow.
+        private static final double MAX_INTEGER_SUM_MAGNITUDE = 0x1p36;
+
+        /** Returns whether the term's sum is a BIGINT, as that of an INTEGER is. */
+        public boolean hasIntegerSum() {
+            return !isTight || maxMagnitude <= MAX_INTEGER_SUM_MAGNITUDE;
+        }
+    }
 
     static Provenance deriveFrom(Expression value) {
         SqlType type = value.type();
@@ -66,6 +76,8 @@ public sealed interface Provenance {
                 provenances.stream().filter(other -> !other.equals(NONE)).findFirst().orElse(NONE);
         if (first instanceof SeriesTerm) {
             return createSeriesTerm(
+                    values,
+                    provenances,
                     IntStream.range(0, values.size())
                             .mapToDouble(
                                     index ->
@@ -93,8 +105,11 @@ public sealed interface Provenance {
         double first = getMagnitude(operands.getFirst(), provenances.getFirst());
         double last = getMagnitude(operands.getLast(), provenances.getLast());
         return createSeriesTerm(
+                operands,
+                provenances,
                 switch (Double.isNaN(first + last) ? "" : methodName) {
                     case "add", "subtract" -> first + last;
+                    case "andBits", "orBits" -> 2 * Math.max(first, last);
                     case "multiply" -> first * last;
                     case "divide", "widenInteger" -> first;
                     case "modulo" -> Math.min(first, last);
@@ -103,15 +118,24 @@ public sealed interface Provenance {
                 });
     }
 
-    private static Provenance createSeriesTerm(double maxMagnitude) {
+    private static Provenance createSeriesTerm(
+            List<Expression> operands, List<Provenance> provenances, double maxMagnitude) {
+        boolean isTight =
+                IntStream.range(0, operands.size())
+                        .allMatch(
+                                index ->
+                                        operands.get(index) instanceof Literal
+                                                || (provenances.get(index)
+                                                                instanceof SeriesTerm term
+                                                        && term.isTight));
         return Double.isNaN(maxMagnitude)
                 ? NONE
-                : new SeriesTerm(Math.min(maxMagnitude, Long.MAX_VALUE));
+                : new SeriesTerm(Math.min(maxMagnitude, Long.MAX_VALUE), isTight);
     }
 
     /** Returns NaN for a value that is a BIGINT in PostgreSQL. */
     private static double getMagnitude(Expression value, Provenance provenance) {
-        if (provenance instanceof SeriesTerm(double maxMagnitude)) {
+        if (provenance instanceof SeriesTerm(double maxMagnitude, _)) {
             return maxMagnitude;
         } else if (value instanceof Literal literal) {
             long number = literal.value() instanceof Number other ? other.longValue() : 0;

@@ -132,7 +132,8 @@ public final class TableFunctions {
                                         type,
                                         type == Scalar.INTEGER
                                                 ? new Provenance.SeriesTerm(
-                                                        Math.max(Math.abs(first), Math.abs(last)))
+                                                        Math.max(Math.abs(first), Math.abs(last)),
+                                                        /* isTight= */ true)
                                                 : Provenance.NONE),
                                 Casts.castValue(
                                         Arithmetic.ADD.createCall(
