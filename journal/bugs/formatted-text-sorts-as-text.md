@@ -5,6 +5,7 @@ A known issue, and leads of independent testers (models) of SQL and of the fixes
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | `max` of `900` and `1,250` was `900`; likewise `31/01/2024`, `$5` or numbers beside `#DIV/0!` | Text is the fallback | `TextSample` recognizes such a column. It stays text, and a query that orders it, or equates it with an ISO date, is refused with an example value. |
+| So did p-values beside `2.1e-412`, and the partitions `depth=9.5` and `depth=100` (a tester of the clients) | No `DOUBLE` holds the former, and `version=1.10` must stay text | The same refusal |
 | A column of wells such as `1E2` gave numbers | Only a mantissa of several digits counted as a name | No common writer gives `1E2` for a number, so it is one only beside other numbers |
 | A BED score `NA` made the column text | Only `.` was null | The usual markers are null |
 | `time = '2024-01-01 10:00:00'` found no row in pyarrow's partitions | A directory's timestamp was text | It is a `TIMESTAMP`, as in DuckDB |

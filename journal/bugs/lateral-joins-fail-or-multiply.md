@@ -7,6 +7,7 @@ Known issues, first found by an independent tester (a model) of SQL.
 | A `LATERAL` subquery divided by zero for a row that `WHERE` or `ON` removes | Its domain was fixed before those were bound | `LateralGuards` binds their terms against the left side first, unless a later join can replace that side's values |
 | It also did for a condition of a query that reads its view | The condition reached only the left side | `FilterPushdown` also applies it to that side's copy in the domain |
 | So did a subquery inside another, with a value of the outermost query | That value was not part of the inner domain | The inner block copies it into a column of its own |
+| So did a subquery behind `FILTER`, or behind `AND` outside `WHERE` (a tester of the clients) | Only `CASE`, `coalesce` and `OR` were guards | Both are too |
 | Each join of a chain tripled the plan | The domain repeats the left side | A left side with over 12 repeated nodes is shared |
 
 Sharing alone left 2^n, because each rewrite entered a shared plan once per use. The optimizer now rewrites each shared plan once, before its uses, and `--explain` prints it once. A chain of 30 joins runs in the test.

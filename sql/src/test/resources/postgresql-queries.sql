@@ -93,3 +93,8 @@ SELECT m, y FROM (VALUES (0), (1)) v(x) JOIN LATERAL (SELECT i AS y FROM generat
 SELECT (SELECT CASE WHEN v.x > 0 THEN (SELECT max(i / v.x) FROM generate_series(1, 2) i) END) FROM (VALUES (0), (1)) v(x)
 SELECT (SELECT (SELECT max(i / v.x) FROM generate_series(1, 2) i) FROM generate_series(1, 1) j WHERE j = v.x) FROM (VALUES (0), (1)) v(x)
 SELECT (SELECT count(*) FROM generate_series(1, 2) j WHERE v.x = 0 OR EXISTS (SELECT 1 FROM generate_series(1, 2) i WHERE i / v.x = j)) FROM (VALUES (0), (2)) v(x)
+SELECT sum((SELECT max(g / a) FROM generate_series(1, 6) g)) FILTER (WHERE a <> 0) FROM (VALUES (0), (2)) v(a)
+SELECT sum((SELECT max(g / a) FROM generate_series(1, 6) g)) FILTER (WHERE a <> 0) OVER () FROM (VALUES (0), (2)) v(a)
+SELECT a <> 0 AND q AND (SELECT max(g / a) FROM generate_series(1, 6) g) > 4 FROM (VALUES (0, true), (2, NULL), (1, NULL), (1, true)) v(a, q)
+SELECT CASE WHEN a <> 0 AND EXISTS (SELECT 1 FROM generate_series(1, 6) g WHERE g / a > 2) THEN 1 END FROM (VALUES (0), (2)) v(a)
+SELECT k FROM (VALUES (0), (2)) v(a) LEFT JOIN (VALUES (0), (2)) w(k) ON k = a AND CASE WHEN a > 0 THEN (SELECT max(g / a) FROM generate_series(1, 6) g) END > 0

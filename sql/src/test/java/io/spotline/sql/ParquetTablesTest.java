@@ -144,4 +144,17 @@ class ParquetTablesTest {
                     .containsExactly("[1]");
         }
     }
+
+    @Test
+    void refusesToOrderTheFractionsOfDirectoriesAsText() throws Exception {
+        try (QueryChecker checker = new QueryChecker(directory)) {
+            checker.runDuckDb(
+                    "COPY (FROM (VALUES ('9.5', 1), ('100', 2)) v(depth, n)) TO 'ROOT/t' (FORMAT parquet, PARTITION_BY depth)");
+            String query = "SELECT n FROM read_parquet('ROOT/t/*/*') ORDER BY depth";
+
+            assertThatThrownBy(() -> checker.queryLines(query))
+                    .hasMessageContaining("\"depth\" is text because of");
+            assertThat(checker.queryLines(query + "::DOUBLE")).containsExactly("[1]", "[2]");
+        }
+    }
 }

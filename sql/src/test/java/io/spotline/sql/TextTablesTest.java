@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -386,6 +387,7 @@ class TextTablesTest extends CheckerFixture {
                     900        | #DIV/0!
                     900        | None
                     0.5        | <0.01
+                    0.5        | 2.1e-412
                     01/02/2024 | 31/01/2024
                     01.02.2024 | 31.01.2024 10:00
                     2024-02-01 | 31-Jan-2024
@@ -444,6 +446,62 @@ class TextTablesTest extends CheckerFixture {
                 .containsExactly("[1]");
         assertThatThrownBy(() -> queryCsv("count(*)", "WHERE x = '2024-01-31'"))
                 .hasMessageContaining("31/01/2024");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiterString = " => ",
+            quoteCharacter = '`',
+            textBlock =
+                    """
+                    7,a;b;c~8,d~ => ["a;b;c"]~["d"]
+                    7;a,b,c~8;d~ => ["a,b,c"]~["d"]
+                    7,a\tb~8,d~ => ["a\\u0009b"]~["d"]
+                    7\ta,b~8\tc,d~ => ["a,b"]~["c,d"]
+                    "a,b",""~c,""~d,~ => [""]~[""]~[null]
+                    "a,b",""~"c","d"~ => [null]~["d"]
+                    """)
+    void detectsTheDialectFromAllSampledRowsWithoutAHeader(String lines, String expectedRows)
+            throws Exception {
+        Files.writeString(directory.resolve("a.csv"), lines.replace('~', '\n'));
+        assertThat(
+                        checker.queryLines(
+                                "SELECT column2 FROM read_csv('ROOT/a.csv', header => false)"))
+                .containsExactly(expectedRows.split("~"));
+    }
+
+    @Test
+    void refusesToGuessAmongTwoSeparatorsWithoutAHeader() throws Exception {
+        Files.writeString(directory.resolve("a.csv"), "7,DP=3;AF=0.5;DB\n8,DP=4;AF=0.1;DB\n");
+        assertThatThrownBy(
+                        () ->
+                                checker.queryLines(
+                                        "SELECT column1 FROM read_csv('ROOT/a.csv', header => false)"))
+                .hasMessageContaining("add delim");
+    }
+
+    @Test
+    void readsOneColumnOfAWideCsvFile() throws Exception {
+        List<String> numbers = IntStream.range(0, 20_000).mapToObj(Integer::toString).toList();
+        String row = String.join(",", numbers) + "\n";
+        String header = "s" + String.join(",s", numbers) + "\n";
+        writeCsvFiles(header + row, header + row);
+        assertThat(queryCsv("sum(s3)", "")).containsExactly("[27]");
+
+        Path file = Files.writeString(directory.resolve("a.txt"), row);
+        String query = "SELECT column400, column3 FROM read_csv('ROOT/a.txt', header => false)";
+        assertThat(checker.queryLines(query)).containsExactly("[399,2]");
+        Files.writeString(file, row + row.substring(2));
+        assertThatThrownBy(() -> checker.queryLines(query))
+                .hasMessageContaining("found 19999 columns, expected 20000");
+    }
+
+    @Test
+    void omitsTheUnnamedEmptyColumnsOfASpreadsheet() throws Exception {
+        writeCsvFiles("id,n,,\r\nx,7,,\r\n", "id,n,,\r\nx,7,,\r\n");
+        assertThat(queryCsv("DISTINCT *", "")).containsExactly("[\"x\",7]");
+        Files.writeString(directory.resolve("0.csv"), "id,n,,\r\nx,7,,note\r\n");
+        assertThatThrownBy(() -> queryCsv("*", "")).hasMessageContaining("repeats a name");
     }
 
     @Test

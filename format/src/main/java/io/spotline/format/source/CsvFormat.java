@@ -2,6 +2,7 @@ package io.spotline.format.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spotline.api.ColumnName;
 import io.spotline.api.CsvOptions;
 import io.spotline.api.Emitter;
 import io.spotline.api.FileSplit;
@@ -9,9 +10,11 @@ import io.spotline.api.InputFormat;
 import io.spotline.api.MalformedRecordException;
 import io.spotline.api.RecordScanner;
 import java.io.IOException;
+import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,8 @@ public final class CsvFormat<T> implements InputFormat<T> {
             boolean isAtFileStart,
             boolean hasQuotedTitle,
             boolean endsWithLoneLineFeed) {}
+
+    private static final Pattern POSITION_NAME = Pattern.compile("column\\d{1,7}");
 
     private final Class<T> type;
     private final CsvOptions options;
@@ -125,10 +130,10 @@ public final class CsvFormat<T> implements InputFormat<T> {
         }
         boolean hasQuotedTitle = !isAtFileStart && rows.isQuoted(0);
         if (!options.hasHeader()) {
-            int columnCount = parser.getComponentNames().size();
+            List<Integer> fieldIndexes = listPositions();
             return new Header(
-                    new CsvLayout(options, columnCount),
-                    IntStream.range(0, columnCount).boxed().toList(),
+                    new CsvLayout(options, fieldIndexes.getLast() + 1),
+                    fieldIndexes,
                     isAtFileStart,
                     hasQuotedTitle,
                     /* endsWithLoneLineFeed= */ false);
@@ -147,6 +152,27 @@ public final class CsvFormat<T> implements InputFormat<T> {
             }
         }
         return null;
+    }
+
+    /**
+     * Returns the components' fields in a file without a header. Explicit, ascending names such as
+     * SQL's {@code column7} can omit any but the last, since a record has few components.
+     */
+    private List<Integer> listPositions() {
+        List<Integer> indexes = new ArrayList<>();
+        for (RecordComponent component : type.getRecordComponents()) {
+            String name = ColumnNames.getName(component);
+            int index =
+                    component.isAnnotationPresent(ColumnName.class)
+                                    && POSITION_NAME.matcher(name).matches()
+                            ? Integer.parseInt(name.substring("column".length())) - 1
+                            : -1;
+            if (index <= (indexes.isEmpty() ? -1 : indexes.getLast())) {
+                return IntStream.range(0, type.getRecordComponents().length).boxed().toList();
+            }
+            indexes.add(index);
+        }
+        return indexes;
     }
 
     private static void skipToSection(CsvRows rows, String section) throws IOException {

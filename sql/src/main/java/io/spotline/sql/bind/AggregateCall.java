@@ -81,9 +81,10 @@ record AggregateCall(
             throw new QueryException("the aggregate " + name + " is not allowed here");
         }
         ExpressionBinder binder = outer.withFunctions(null, null).withAliases(List.of());
-        List<Expression> values = bindArguments(binder);
         Expression condition = binder.bindFilter(filter);
-        List<SortKey> keys = binder.bindOrder(order, binder::bindExpression);
+        ExpressionBinder guarded = binder.addGuard(condition);
+        List<Expression> values = bindArguments(guarded);
+        List<SortKey> keys = binder.bindOrder(order, guarded::bindExpression);
         rejectOuterAggregate(
                 binder,
                 Plan.concatLists(

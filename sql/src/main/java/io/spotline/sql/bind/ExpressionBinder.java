@@ -63,7 +63,7 @@ record ExpressionBinder(
         @Nullable List<SqlNode> windows,
         List<Field> aliases,
         List<Expression> guards) {
-    // Each subquery gets a copy of the guarding terms of OR, which can have thousands.
+    // Each subquery gets a copy of the guarding terms of AND and OR, which can have thousands.
     private static final int MAX_GUARD_TERM_COUNT = 8;
 
     ExpressionBinder(Context context, Scope scope, QueryBlock block) {
@@ -82,7 +82,7 @@ record ExpressionBinder(
     }
 
     /** Returns the binder of what is evaluated only if {@code condition} is true. */
-    private ExpressionBinder addGuard(Expression condition) {
+    ExpressionBinder addGuard(Expression condition) {
         return new ExpressionBinder(
                 context,
                 scope,
@@ -151,6 +151,15 @@ record ExpressionBinder(
 
     Expression bindCondition(SqlNode node) {
         return context.bindAt(node, () -> Casts.coerceValue(bindExpression(node), BOOLEAN));
+    }
+
+    /** Binds the condition of a clause, whose terms remove rows in turn, and so need no guards. */
+    Expression bindClause(@Nullable SqlNode node) {
+        return node instanceof SqlCall call
+                        && call.getKind() == SqlKind.AND
+                        && findRepeatedKey(call).isEmpty()
+                ? replaceKey(bindJunction(call, (_, term) -> bindClause(term)))
+                : bindFilter(node);
     }
 
     /** Binds a condition for which null is as good as false, so IN needs no checks of nulls. */
@@ -427,8 +436,10 @@ record ExpressionBinder(
         for (SqlNode term : terms.reversed()) {
             Expression condition = bindTerm.apply(remaining, term);
             conditions.add(condition);
-            if (junction.getKind() == SqlKind.OR && conditions.size() <= MAX_GUARD_TERM_COUNT) {
-                remaining = remaining.addGuardAgainst(condition);
+            if (conditions.size() <= MAX_GUARD_TERM_COUNT) {
+                remaining =
+                        remaining.addGuardAgainst(
+                                negateIf(junction.getKind() == SqlKind.AND, condition));
             }
         }
         return junction.getKind() == SqlKind.AND

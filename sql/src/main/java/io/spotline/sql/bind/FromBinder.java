@@ -275,7 +275,7 @@ record FromBinder(Context context, Scope outer) {
                         ? bindUsing(join, left, right, fields)
                         : new ExpressionBinder(
                                         context, outer.withFields(List.copyOf(fields)), block)
-                                .bindFilter(join.getCondition());
+                                .bindClause(join.getCondition());
         if (kind == JoinKind.INNER) {
             Relation guarded =
                     new LateralGuards(

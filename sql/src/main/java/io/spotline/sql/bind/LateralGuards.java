@@ -77,7 +77,7 @@ final class LateralGuards {
     /** Returns empty if {@code term} uses a name that is not of the plan of {@code block}. */
     private Optional<Expression> bindTerm(SqlNode term, Scope scope, QueryBlock block) {
         try {
-            return Optional.of(new ExpressionBinder(context, scope, block).bindFilter(term))
+            return Optional.of(new ExpressionBinder(context, scope, block).bindClause(term))
                     .filter(
                             condition ->
                                     block.getPlan()

@@ -67,7 +67,7 @@ final class SelectBinder {
     }
 
     Relation bindSelect(List<SqlNode> orderNodes, long offset, long count) {
-        block.addFilter(rowBinder.bindFilter(select.getWhere()));
+        block.addFilter(rowBinder.bindClause(select.getWhere()));
         ExpressionBinder itemBinder = rowBinder.withFunctions(aggregation, select.getWindowList());
         select.getSelectList().forEach(this::addItem);
         List<Set<Expression>> sets =
@@ -80,9 +80,9 @@ final class SelectBinder {
                         select.getHaving(),
                         resultBinder
                                 .withFunctions(aggregation, null)
-                                .bindFilter(select.getHaving()));
+                                .bindClause(select.getHaving()));
         Expression qualify =
-                recordResult(select.getQualify(), resultBinder.bindFilter(select.getQualify()));
+                recordResult(select.getQualify(), resultBinder.bindClause(select.getQualify()));
         List<SortKey> order =
                 resultBinder.bindOrder(
                         orderNodes,

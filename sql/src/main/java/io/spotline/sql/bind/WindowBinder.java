@@ -152,7 +152,8 @@ final class WindowBinder {
         }
         AggregateCall call = AggregateCall.parseCall(function);
         String name = call.name();
-        List<Expression> arguments = call.bindArguments(binder);
+        Expression filter = binder.bindFilter(call.filter());
+        List<Expression> arguments = call.bindArguments(binder.addGuard(filter));
         boolean isAggregate = AggregateFunctions.isAggregate(name);
         if (call.isDistinct()
                 || !call.order().isEmpty()
@@ -162,7 +163,7 @@ final class WindowBinder {
                         && !name.equals("last_value"))) {
             throw new QueryException("this form of " + name + " is unsupported with OVER");
         }
-        Expression filter = binder.bindFilter(call.filter());
+
         AggregateFunctions aggregates =
                 new AggregateFunctions(
                         (state, merge) ->

@@ -155,7 +155,7 @@ record ScanLowering(JobBuilder job, Plan.Scan scan, List<Operand> keyConditions)
                             .filter(other -> other.getName().equals(stored.name()))
                             .findFirst();
             if (column.isPresent()
-                    || !csv.hasHeader()
+                    || (!csv.hasHeader() && stored.equals(scan.table().columns().getLast()))
                     || (scan.columns().isEmpty() && fields.isEmpty())) {
                 Column text = new Column(stored.name(), SqlType.Scalar.VARCHAR);
                 fields.add(new Table.StoredColumn(stored.name(), text.type(), true));

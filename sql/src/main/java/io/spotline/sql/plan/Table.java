@@ -9,7 +9,7 @@ public record Table(String glob, Format format, List<StoredColumn> columns, doub
     public sealed interface Format {
         record Parquet() implements Format {}
 
-        /** Without a header, every column must be read. */
+        /** Without a header, the last column must be read, which gives their number. */
         record Csv(
                 String separator,
                 boolean hasHeader,

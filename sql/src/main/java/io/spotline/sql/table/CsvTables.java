@@ -26,13 +26,13 @@ import io.spotline.sql.runtime.TextValues;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -44,6 +44,7 @@ import java.util.stream.Stream;
 final class CsvTables {
     private static final int SAMPLED_FILE_COUNT = 8;
     private static final int SAMPLE_BYTES = 1 << 20;
+    private static final int MAX_FIELD_COUNT = 1 << 20;
 
     // Where semicolons separate fields, 1.200 can mean 1200.
     private static final Pattern GROUPED_DIGITS = Pattern.compile("-?[1-9]\\d{0,2}\\.\\d{3}");
@@ -67,7 +68,9 @@ final class CsvTables {
     private final Map<String, String> refusalsByName = new HashMap<>();
     private final Map<String, TextSample> textSamplesByName = new HashMap<>();
     private long sampledRowCount;
-    private List<String> firstRow = List.of();
+    // Of the names or, without them, of all sampled values.
+    private boolean hasUnquotedField;
+    private boolean hasOptionalQuotes;
     private boolean hasEmptyRow;
 
     private CsvTables(Table.Format.Csv format) {
@@ -82,16 +85,28 @@ final class CsvTables {
                         .filter(line -> !line.isBlank())
                         .findFirst()
                         .orElseThrow(() -> new QueryException(files.glob() + " is empty"));
+        boolean hasHeader = arguments.getFlag("header", true);
         String separator =
                 arguments
                         .findText("delim")
                         .map(text -> text.replace("\\t", "\t"))
-                        .orElseGet(() -> detectSeparator(firstLine));
+                        .orElseGet(
+                                () ->
+                                        hasHeader
+                                                ? CsvSeparators.detectInHeader(firstLine)
+                                                : CsvSeparators.detectInRows(
+                                                        samples.stream()
+                                                                .filter(
+                                                                        sample ->
+                                                                                !sample.text
+                                                                                        .isBlank())
+                                                                .findFirst()
+                                                                .orElseThrow()));
         if (!separator.matches("[^\"\r\n]+")) {
             throw new QueryException("delim must not be empty, a quote or a line break");
         }
         Optional<String> nullMarker = arguments.findText("nullstr");
-        boolean hasHeader = arguments.getFlag("header", true);
+
         boolean skipsEmptyRows = arguments.getFlag("skip_empty_rows", false);
         if (skipsEmptyRows && (nullMarker.isPresent() || !hasHeader)) {
             throw new QueryException("skip_empty_rows requires a header, and excludes nullstr");
@@ -159,8 +174,52 @@ final class CsvTables {
      */
     private boolean hasQuotedNulls() {
         return format.nullMarker().isEmpty()
-                && firstRow.size() > 1
-                && firstRow.stream().allMatch(CsvTables::isQuoted);
+                && typesByName.size() > 1
+                && hasOptionalQuotes
+                && !hasUnquotedField;
+    }
+
+    private void addQuoting(List<String> markedFields) {
+        for (String field : markedFields) {
+            String text = field.substring(1);
+            hasUnquotedField |= !isQuoted(field);
+            hasOptionalQuotes |=
+                    isQuoted(field)
+                            && !text.isEmpty()
+                            && Stream.of(format.separator(), "\"", "\n", "\r")
+                                    .noneMatch(text::contains);
+        }
+    }
+
+    /** Spreadsheets save columns that were once used. They would repeat the empty name. */
+    private static void removeUnusedColumns(List<List<String>> rows) {
+        List<String> header = rows.getFirst();
+        int[] indexes =
+                IntStream.range(0, header.size())
+                        .filter(index -> isBlank(header.get(index)))
+                        .toArray();
+        boolean areUnused =
+                rows.stream()
+                        .allMatch(
+                                row ->
+                                        IntStream.of(indexes)
+                                                .allMatch(
+                                                        index ->
+                                                                index >= row.size()
+                                                                        || isBlank(
+                                                                                row.get(index))));
+        if (indexes.length > 1 && areUnused) {
+            rows.replaceAll(
+                    row ->
+                            IntStream.range(0, Math.min(row.size(), header.size()))
+                                    .filter(index -> !isBlank(header.get(index)))
+                                    .mapToObj(row::get)
+                                    .toList());
+        }
+    }
+
+    private static boolean isBlank(String markedField) {
+        return markedField.substring(1).isBlank();
     }
 
     private static boolean isQuoted(String markedField) {
@@ -197,17 +256,6 @@ final class CsvTables {
         }
     }
 
-    private static String detectSeparator(String line) {
-        String unquoted = line.replaceAll("\"[^\"]*\"", "");
-        return unquoted.contains("\t")
-                ? "\t"
-                : Stream.of(",", ";", "|")
-                        .min(
-                                Comparator.comparingInt(
-                                        separator -> unquoted.replace(separator, "").length()))
-                        .orElseThrow();
-    }
-
     private CsvReader.CsvReaderBuilder configureReader() {
         return CsvReader.builder()
                 .fieldSeparator(format.separator())
@@ -222,7 +270,14 @@ final class CsvTables {
                 file -> {
                     try (InputStream input = file.openContent();
                             CsvReader<CsvRecord> reader =
-                                    configureReader().detectBomHeader(true).ofCsvRecord(input)) {
+                                    configureReader()
+                                            .detectBomHeader(true)
+                                            .build(
+                                                    CsvRecordHandler.of(
+                                                            builder ->
+                                                                    builder.maxFields(
+                                                                            MAX_FIELD_COUNT)),
+                                                    input)) {
                         List<String> names =
                                 reader.stream()
                                         .map(CsvRecord::getFields)
@@ -240,7 +295,11 @@ final class CsvTables {
     }
 
     private void checkNames(List<String> names, String origin) {
-        if (!typesByName.isEmpty() && !typesByName.keySet().equals(new HashSet<>(names))) {
+        Set<String> usedNames = new HashSet<>(names);
+        if (names.stream().filter(String::isBlank).count() > 1) {
+            usedNames.removeIf(String::isBlank);
+        }
+        if (!typesByName.isEmpty() && !typesByName.keySet().equals(usedNames)) {
             throw new QueryException(
                     "the files have different columns: %.200s and %.200s%s"
                             .formatted(typesByName.keySet(), names, origin));
@@ -260,11 +319,14 @@ final class CsvTables {
         try (CsvReader<CsvRecord> reader =
                 configureReader()
                         .build(
-                                CsvRecordHandler.of(builder -> builder.fieldModifier(markQuotes)),
+                                CsvRecordHandler.of(
+                                        builder ->
+                                                builder.fieldModifier(markQuotes)
+                                                        .maxFields(MAX_FIELD_COUNT)),
                                 sample.text)) {
             for (CsvRecord record : reader) {
                 List<String> row = record.getFields();
-                if (row.stream().anyMatch(field -> !field.substring(1).isBlank())) {
+                if (row.stream().anyMatch(field -> !isBlank(field))) {
                     rows.add(row);
                 } else {
                     hasEmptyRow |= row.size() > 1 && !rows.isEmpty();
@@ -279,7 +341,12 @@ final class CsvTables {
         if (rows.isEmpty()) {
             return;
         }
-        firstRow = firstRow.isEmpty() ? rows.getFirst() : firstRow;
+        if (format.hasHeader()) {
+            removeUnusedColumns(rows);
+            addQuoting(typesByName.isEmpty() ? rows.getFirst() : List.of());
+        } else {
+            rows.forEach(this::addQuoting);
+        }
         List<String> names =
                 format.hasHeader()
                         ? rows.removeFirst().stream().map(field -> field.substring(1)).toList()

@@ -17,6 +17,7 @@ import io.spotline.sql.plan.SqlType.Struct;
 import io.spotline.sql.plan.SqlType.Unreadable;
 import io.spotline.sql.plan.Table;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,10 @@ final class ParquetTables {
                         .orElseThrow();
         List<Table.StoredColumn> stored = new ArrayList<>();
         fields.forEach(field -> stored.add(summarizeColumn(field, footers)));
-        addPartitionColumns(files, footers, stored);
+        Map<String, TextSample> samplesByName = new HashMap<>();
+        addPartitionColumns(files, footers, stored, samplesByName);
+        // A sample of the directories says nothing about a column that a file stores.
+        fields.forEach(field -> samplesByName.remove(field.name()));
         Table table =
                 new Table(
                         files.glob(),
@@ -49,7 +53,11 @@ final class ParquetTables {
         return () -> {
             List<Column> columns =
                     stored.stream()
-                            .map(column -> new Column(column.name(), column.type()))
+                            .map(
+                                    column ->
+                                            samplesByName
+                                                    .getOrDefault(column.name(), new TextSample())
+                                                    .createColumn(column.name(), column.type()))
                             .toList();
             return new Plan.Project(
                     new Plan.Scan(table, columns, List.of()), Assignment.keepColumns(columns));
@@ -238,7 +246,10 @@ final class ParquetTables {
 
     /** A file's column takes precedence over its directory of the same name. */
     private static void addPartitionColumns(
-            InputFiles files, List<Footer> footers, List<Table.StoredColumn> stored) {
+            InputFiles files,
+            List<Footer> footers,
+            List<Table.StoredColumn> stored,
+            Map<String, TextSample> samplesByName) {
         Map<String, SqlType> typesByName = new LinkedHashMap<>();
         for (int index = 0; index < footers.size(); index++) {
             Footer footer = footers.get(index);
@@ -247,6 +258,10 @@ final class ParquetTables {
                             (name, value) -> {
                                 if (footer.fields.stream()
                                         .noneMatch(field -> field.name().equalsIgnoreCase(name))) {
+                                    value.ifPresent(
+                                            samplesByName.computeIfAbsent(
+                                                            name, _ -> new TextSample())
+                                                    ::addValue);
                                     SqlType type = typesByName.getOrDefault(name, Scalar.UNKNOWN);
                                     typesByName.put(
                                             name,

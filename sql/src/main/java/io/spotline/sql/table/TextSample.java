@@ -5,7 +5,9 @@ import io.spotline.sql.plan.Provenance;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.SqlType.Scalar;
 import io.spotline.sql.runtime.TextValues;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +42,10 @@ final class TextSample {
 
     private @Nullable String formattedValue;
     private @Nullable String missingValue;
-    private boolean hasPlainValue;
+    private @Nullable String plainNumber;
+    private boolean hasPlainDate;
     private boolean hasOtherText;
 
-    /** Takes a stripped {@code text} that is not empty. */
     void addValue(String text) {
         if (hasOtherText) {
             return;
@@ -51,8 +53,10 @@ final class TextSample {
             missingValue = text;
         } else if (TELEPHONE_NUMBER.matcher(text).matches()) {
             hasOtherText = true;
-        } else if (SORTABLE_DATE.matcher(text).matches() || isPlainNumber(text)) {
-            hasPlainValue = true;
+        } else if (SORTABLE_DATE.matcher(text).matches()) {
+            hasPlainDate = true;
+        } else if (isPlainNumber(text)) {
+            plainNumber = text;
         } else if (FORMATTED_NUMBER.matcher(text).matches()
                 || FORMATTED_DATE.matcher(text).matches()) {
             formattedValue = formattedValue == null ? text : formattedValue;
@@ -67,7 +71,13 @@ final class TextSample {
 
     Column createColumn(String name, SqlType type) {
         String example =
-                formattedValue != null ? formattedValue : hasPlainValue ? missingValue : null;
+                Stream.of(
+                                formattedValue,
+                                hasPlainDate || plainNumber != null ? missingValue : null,
+                                plainNumber)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
         return new Column(
                 name,
                 type,
