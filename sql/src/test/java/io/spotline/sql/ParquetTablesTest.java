@@ -154,6 +154,7 @@ class ParquetTablesTest {
 
             assertThatThrownBy(() -> checker.queryLines(query))
                     .hasMessageContaining("\"depth\" is text because of");
+            assertThat(checker.queryLines(query.replace("t/*/", "t/*9.5/"))).containsExactly("[1]");
             assertThat(checker.queryLines(query + "::DOUBLE")).containsExactly("[1]", "[2]");
         }
     }

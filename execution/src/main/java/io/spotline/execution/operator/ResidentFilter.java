@@ -10,8 +10,9 @@ import java.util.function.ToLongFunction;
  * A filter of keys that counts in the {@link TableBudget}, which can evict it while no task uses
  * it. It decides the bytes of partitions and has no form on disk, so it is built even without room.
  */
-record ResidentFilter<T>(TableBudget.Reservation<T> reservation)
-        implements BroadcastCache.Releasable {
+final class ResidentFilter {
+    private ResidentFilter() {}
+
     /** Returns the filter of the step's side input, which the task uses until its end. */
     static <T> T getFilter(
             OperatorContext context,
@@ -19,7 +20,7 @@ record ResidentFilter<T>(TableBudget.Reservation<T> reservation)
             Supplier<T> buildFilter,
             ToLongFunction<T> countBytes) {
         TaskContext task = context.task();
-        Supplier<ResidentFilter<T>> buildResident =
+        Supplier<TableBudget.Reservation<T>> buildResident =
                 () -> {
                     T filter = buildFilter.get();
                     TableBudget.Reservation<T> reservation =
@@ -27,26 +28,16 @@ record ResidentFilter<T>(TableBudget.Reservation<T> reservation)
                     task.registerResource(reservation::endUse);
                     reservation.forceResize(countBytes.applyAsLong(filter));
                     reservation.setTable(filter);
-                    return new ResidentFilter<>(reservation);
+                    return reservation;
                 };
         while (true) {
             TableBudget.Reservation<T> reservation =
-                    context.getSharedTable(definition, buildResident).reservation;
+                    context.getSharedTable(definition, buildResident);
             T filter = reservation.beginUse();
             if (filter != null) {
                 task.registerResource(reservation::endUse);
                 return filter;
             }
         }
-    }
-
-    @Override
-    public void releaseResources() {
-        reservation.releaseTable();
-    }
-
-    @Override
-    public boolean isReleased() {
-        return reservation.isReleased();
     }
 }

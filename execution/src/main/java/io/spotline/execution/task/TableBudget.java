@@ -35,7 +35,7 @@ public final class TableBudget {
     }
 
     /** The heap of one table, which counts until it is released and no task uses it. */
-    public final class Reservation<T> {
+    public final class Reservation<T> implements BroadcastCache.Releasable {
         private @Nullable T table;
         private long reservedBytes;
         private int userCount = 1;
@@ -102,7 +102,11 @@ public final class TableBudget {
             }
         }
 
-        public boolean isReleased() {
+        @Override
+ public void releaseResources() { releaseTable(); }
+
+ @Override
+ public boolean isReleased() {
             synchronized (TableBudget.this) {
                 return !hasOwner && userCount == 0;
             }

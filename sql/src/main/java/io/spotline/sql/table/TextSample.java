@@ -1,5 +1,7 @@
 package io.spotline.sql.table;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Provenance;
 import io.spotline.sql.plan.SqlType;
@@ -40,9 +42,13 @@ final class TextSample {
     private static final Pattern AMBIGUOUS_NUMBER =
             Pattern.compile("\\d+[eE]\\d+|-?[1-9]\\d{0,2}\\.\\d{3}");
 
+    private static final Pattern UNSIGNED_NUMBER = Pattern.compile("\\d+(\\.\\d+)?");
+
     private @Nullable String formattedValue;
     private @Nullable String missingValue;
     private @Nullable String plainNumber;
+    // Unsigned numbers with equally many integer digits sort correctly. Others count as -1.
+    private final Set<Integer> integerLengths = new HashSet<>();
     private boolean hasPlainDate;
     private boolean hasOtherText;
 
@@ -57,6 +63,7 @@ final class TextSample {
             hasPlainDate = true;
         } else if (isPlainNumber(text)) {
             plainNumber = text;
+            integerLengths.add(UNSIGNED_NUMBER.matcher(text).matches() ? (text + ".").indexOf('.') : -1);
         } else if (FORMATTED_NUMBER.matcher(text).matches()
                 || FORMATTED_DATE.matcher(text).matches()) {
             formattedValue = formattedValue == null ? text : formattedValue;
@@ -73,8 +80,7 @@ final class TextSample {
         String example =
                 Stream.of(
                                 formattedValue,
-                                hasPlainDate || plainNumber != null ? missingValue : null,
-                                plainNumber)
+                                hasPlainDate || plainNumber != null ? missingValue : null, integerLengths.size() > 1 || integerLengths.contains(-1) ? plainNumber : null)
                         .filter(Objects::nonNull)
                         .findFirst()
                         .orElse(null);
