@@ -1,6 +1,5 @@
 package io.spotline.execution.operator;
 
-import io.spotline.execution.task.BroadcastCache;
 import io.spotline.execution.task.TableBudget;
 import io.spotline.execution.task.TaskContext;
 import java.util.function.Supplier;

@@ -103,10 +103,12 @@ public final class TableBudget {
         }
 
         @Override
- public void releaseResources() { releaseTable(); }
+        public void releaseResources() {
+            releaseTable();
+        }
 
- @Override
- public boolean isReleased() {
+        @Override
+        public boolean isReleased() {
             synchronized (TableBudget.this) {
                 return !hasOwner && userCount == 0;
             }

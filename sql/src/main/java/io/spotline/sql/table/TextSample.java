@@ -1,13 +1,13 @@
 package io.spotline.sql.table;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.spotline.sql.plan.Column;
 import io.spotline.sql.plan.Provenance;
 import io.spotline.sql.plan.SqlType;
 import io.spotline.sql.plan.SqlType.Scalar;
 import io.spotline.sql.runtime.TextValues;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,8 @@ final class TextSample {
             hasPlainDate = true;
         } else if (isPlainNumber(text)) {
             plainNumber = text;
-            integerLengths.add(UNSIGNED_NUMBER.matcher(text).matches() ? (text + ".").indexOf('.') : -1);
+            integerLengths.add(
+                    UNSIGNED_NUMBER.matcher(text).matches() ? (text + ".").indexOf('.') : -1);
         } else if (FORMATTED_NUMBER.matcher(text).matches()
                 || FORMATTED_DATE.matcher(text).matches()) {
             formattedValue = formattedValue == null ? text : formattedValue;
@@ -80,7 +81,10 @@ final class TextSample {
         String example =
                 Stream.of(
                                 formattedValue,
-                                hasPlainDate || plainNumber != null ? missingValue : null, integerLengths.size() > 1 || integerLengths.contains(-1) ? plainNumber : null)
+                                hasPlainDate || plainNumber != null ? missingValue : null,
+                                integerLengths.size() > 1 || integerLengths.contains(-1)
+                                        ? plainNumber
+                                        : null)
                         .filter(Objects::nonNull)
                         .findFirst()
                         .orElse(null);

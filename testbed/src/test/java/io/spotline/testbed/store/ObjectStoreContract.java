@@ -328,6 +328,20 @@ abstract class ObjectStoreContract implements ExportContract {
         assertThat(expandGlob("u/*.parquet")).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"_delta_log/0.json", "metadata/v1.metadata.json"})
+    void findsTheLogOfALaterTableInListedAndUnlistedDirectories(String logPath) throws IOException {
+        putObjects("run=1/part-0.parquet", "run=2/part-0.parquet", "run=2/" + logPath);
+
+        for (String glob : List.of("*/*.parquet", "run=*/part-*.parquet", "**/*.parquet")) {
+            assertThatIllegalArgumentException()
+                    .as(glob)
+                    .isThrownBy(() -> expandGlob(glob))
+                    .withMessageContaining("run=2/");
+        }
+        assertThat(expandGlob("run=1/*.parquet")).hasSize(1);
+    }
+
     @Test
     void refusesAPatternThatIsAlsoTheNameOfAFile() throws IOException {
         putObjects("a/S[1].fq", "a/S1.fq", "a/S{1}.fq", "a/S2.fq", "r[1]/x", "r1/x", "r{1}/x");
