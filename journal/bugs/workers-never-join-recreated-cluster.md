@@ -3,6 +3,6 @@
 - **Found by:** an independent tester (a model) of the operator's tools.
 - **Symptom:** Running workers never registered with a cluster that was restored or created again.
 - **Cause:** They declined every epoch below the highest that they had seen.
-- **Fix:** After 10 leader timeouts with only such invitations, the worker exits with an error, and its service manager starts it without state. A cluster id would not cover a restored backup.
+- **Fix:** After 10 leader timeouts with only such invitations, the worker's supervisor starts a new JVM, which adopts no partitions. At first the worker exited instead, which needed a service manager; one without a supervisor still does. A cluster id would not cover a restored backup.
 - **Cost:** None.
-- **Test:** `LeaderSessionTest.exitsWithFailureIfOnlyEarlierEpochsInviteIt`.
+- **Test:** `WorkerCrashIT.joinsAClusterThatIsCreatedAgainWithoutItsData`, `LeaderSessionTest.exitsWithFailureIfOnlyEarlierEpochsInviteIt`.

@@ -3,6 +3,7 @@ package io.spotline.coordinator;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.coordinator.metadata.StoreLayout;
 import io.spotline.coordinator.tenure.LeaderContext;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.object.StorageUris;
@@ -117,5 +118,25 @@ class GarbageCollectionTest extends SingleMemberFixture {
                         .resolve("0000000000000001");
         Files.move(directory.resolve("logs"), target, StandardCopyOption.ATOMIC_MOVE);
         waitUntil("the logs are deleted", () -> Files.notExists(target));
+    }
+
+    @Test
+    void deletesExpiredResultsDespiteAnUncheckedErrorOfAnEarlierStep() throws Exception {
+        String jobId = group.submitJob("output");
+        group.stopMember(0);
+        group.collectionInterval = Duration.ofMillis(100);
+        group.store.argumentListener =
+                uri -> {
+                    if (uri.endsWith("/task-logs/")) {
+                        throw new IllegalStateException("injected failure");
+                    }
+                };
+        Path result = StorageUris.getPath(new StoreLayout(group.getStoreUri()).getResultUri(1));
+        Files.writeString(Files.createDirectories(result).resolve("_manifest.json"), "row");
+
+        group.startAllMembers();
+
+        waitUntil("the result is deleted", () -> Files.notExists(result.resolve("_manifest.json")));
+        assertThat(group.getJob(jobId).getLeaderChangeCount()).isLessThanOrEqualTo(1);
     }
 }

@@ -28,6 +28,9 @@ final class UnreliableStore {
     /** Runs before each {@code findObject}. */
     volatile LookupListener lookupListener = _ -> {};
 
+    /** Runs before each call whose first argument is a URI. */
+    volatile LookupListener argumentListener = _ -> {};
+
     /** Runs before each call, with the name of its method. */
     volatile Consumer<String> callListener = _ -> {};
 
@@ -50,6 +53,9 @@ final class UnreliableStore {
             int memberIndex, ObjectStore store, Method method, Object[] arguments)
             throws Throwable {
         callListener.accept(method.getName());
+        if (arguments != null && arguments[0] instanceof String uri) {
+            argumentListener.handleLookup(uri);
+        }
         boolean isConditionalWrite = method.getName().equals("putIfAbsent");
         if (((isDown || memberIndex == cutOffMemberIndex) && arguments != null)
                 || (refusesConditionalWrites && isConditionalWrite)) {

@@ -4,6 +4,8 @@ import static io.spotline.system.TestCluster.OUTPUT_URI;
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spotline.cli.cluster.LocalCluster;
+import io.spotline.coordinator.StoreEraser;
 import io.spotline.protocol.JobStates;
 import io.spotline.protocol.message.Failure;
 import io.spotline.system.jobs.GatedJob;
@@ -15,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +52,35 @@ class WorkerCrashIT extends WorkerFaultFixture {
         awaitNumbers(healthyJobId, 24);
         awaitWorkerCount(2);
         assertThat(supervisors).allMatch(ProcessHandle::isAlive);
+    }
+
+    @Test
+    void joinsAClusterThatIsCreatedAgainWithoutItsData() throws Exception {
+        startClusterWithOneWorker();
+        ProcessHandle supervisor = getSupervisor(FIRST_WORKER);
+        // The second leader has a later epoch than the first one of a new cluster.
+        cluster.revokeLeader(List.of());
+        cluster.holdStage(1);
+        cluster.submitGatedJob("lineage");
+        cluster.awaitStageStart(1);
+        List<String> previousIds = listWorkerIds();
+        List<String> names =
+                IntStream.range(0, 3).mapToObj(LocalCluster::getCoordinatorName).toList();
+        cluster.processes.revokeProcesses(names);
+        new StoreEraser(cluster.store, cluster.processes.getStoreLayout().storeUri())
+                .deleteObjects();
+
+        for (int index = 0; index < names.size(); index++) {
+
+            cluster.processes.startCoordinator(index);
+        }
+
+        awaitWorkerCount(0);
+        awaitReplacement(previousIds);
+        assertThat(supervisor.isAlive()).isTrue();
+        assertThat(cluster.client.getClusterStatus().getWorkers(0).getStoredBytes()).isZero();
+        cluster.releaseStage(1);
+        cluster.awaitCorrectOutput(cluster.submitGatedJob("lineage"));
     }
 
     @Test

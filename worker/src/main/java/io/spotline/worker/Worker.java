@@ -214,7 +214,10 @@ public final class Worker implements AutoCloseable {
     }
 
     private void startServices(Duration loopTimeout) throws IOException {
-        supervisor.getPredecessor().ifPresent(this::adoptState);
+        supervisor
+                .getPredecessor()
+                .filter(predecessor -> predecessor.record().getWorkerId() != 0)
+                .ifPresent(this::adoptState);
         port =
                 server.bindPort(
                         InetSocketAddress.createUnresolved(config.bindHost(), config.port()));
@@ -380,9 +383,11 @@ public final class Worker implements AutoCloseable {
         @Override
         public void handleEpochRegression() {
             // The worker's partitions and jobs belong to a history that these coordinators lack.
+            String reason =
+                    "the coordinators have an earlier leader epoch than this worker has seen, so their cluster was restored or created again";
+            supervisor.restartJvmWithoutState(reason);
             hasFailed = true;
-            requestStop(
-                    "the coordinators have an earlier leader epoch than this worker has seen, so their cluster was restored or created again; start the worker again");
+            requestStop(reason + "; start the worker again");
         }
 
         @Override

@@ -24,11 +24,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderSessionTest extends TestCluster {
     private static final List<String> LINES = generateLines(1, 100);
@@ -113,26 +110,6 @@ class LeaderSessionTest extends TestCluster {
 
         assertThat(assertTimeoutPreemptively(Duration.ofSeconds(60), worker::awaitTermination))
                 .isFalse();
-    }
-
-    @Test
-    @ExpectedToFail("A worker discards its state only by exiting")
-    void keepsRunningIfItsClusterIsRestored() throws Exception {
-        Worker worker =
-                startWorker(
-                        configureWorker(leader.getAddress())
-                                .setLeaderTimeout(Duration.ofMillis(300))
-                                .buildConfig());
-        Session session = leader.acceptRegistration(9);
-        FutureTask<Boolean> termination = new FutureTask<>(worker::awaitTermination);
-        Thread.ofVirtual().start(termination);
-
-        leader.setStandbyReply(LeaderMessage.newBuilder().setInvitationEpoch(1));
-        session.connection().close();
-
-        assertThat(termination)
-                .failsWithin(Duration.ofSeconds(60))
-                .withThrowableOfType(TimeoutException.class);
     }
 
     @Test

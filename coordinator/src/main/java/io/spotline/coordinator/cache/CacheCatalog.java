@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 
@@ -34,8 +33,7 @@ import java.util.stream.Stream;
 public final class CacheCatalog {
     private static final Duration DEFAULT_TTL = Duration.ofDays(30);
 
-    /** A use whose job is unknown can belong to a submission in progress. */
-    private static final Duration MAX_SUBMISSION_DURATION = Duration.ofHours(1);
+    private final OpenSubmissions submissions = new OpenSubmissions();
 
     private final Tenure leader;
     private final ObjectStore store;
@@ -85,6 +83,7 @@ public final class CacheCatalog {
         EntryFinder finder = new EntryFinder(job, cache, nowMicros);
         useLock.lock();
         try {
+            submissions.addSubmission(job.getDefinition().getJobId(), nowMicros);
             cache.writeUse(
                     CacheUse.newBuilder()
                             .setJobId(job.getDefinition().getJobId())
@@ -297,11 +296,6 @@ public final class CacheCatalog {
         return leader.getState()
                 .findJob(use.getJobId())
                 .map(job -> !job.isEnded())
-                .orElse(canBeInSubmission(use, nowMicros));
-    }
-
-    static boolean canBeInSubmission(CacheUse use, long nowMicros) {
-        return nowMicros - use.getTimeMicros()
-                < TimeUnit.MICROSECONDS.convert(MAX_SUBMISSION_DURATION);
+                .orElse(submissions.canBeInSubmission(use, nowMicros));
     }
 }

@@ -15,6 +15,8 @@ import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectNotFoundException;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
+import io.spotline.storage.object.StorageException;
+import io.spotline.storage.object.StoreUnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,6 +48,9 @@ record StoredCache(ObjectStore store, String uri) {
 
     /** Below this many entries, a request for each takes about a second. */
     private static final int MIN_INDEXED_COUNT = 256;
+
+    /** More internal errors in one lookup are an outage, which must not make every branch run. */
+    private static final int MAX_INTERNAL_ERROR_COUNT = 10;
 
     /** A larger descriptor stands for so much work that its request does not matter. */
     private static final int MAX_INDEXED_BYTES = 4096;
@@ -91,7 +97,10 @@ record StoredCache(ObjectStore store, String uri) {
         return descriptors;
     }
 
-    /** Returns the entries by their ids, except those whose descriptors are absent or damaged. */
+    /**
+     * Returns the entries by their ids, except those whose descriptors are absent, damaged or
+     * unreadable.
+     */
     Map<String, CacheEntry> readEntries(List<Descriptor> descriptors) throws IOException {
         return addEntries(
                 descriptors.size() < MIN_INDEXED_COUNT ? Map.of() : readIndex(), descriptors);
@@ -109,10 +118,11 @@ record StoredCache(ObjectStore store, String uri) {
                 entriesById.put(descriptor.entryId(), entry);
             }
         }
+        AtomicInteger errorCount = new AtomicInteger();
         ParallelTransfers.requestAll(
                 unindexed,
                 descriptor ->
-                        readMessage(descriptor.object(), CacheEntry.parser())
+                        readOptionalMessage(descriptor.object(), CacheEntry.parser(), errorCount)
                                 .ifPresent(entry -> entriesById.put(descriptor.entryId(), entry)));
         return entriesById;
     }
@@ -126,7 +136,7 @@ record StoredCache(ObjectStore store, String uri) {
         Optional<ObjectInfo> object = store.findObject(uri + "index");
         if (object.isPresent()) {
             for (CacheEntry entry :
-                    readMessage(object.get(), CacheIndex.parser())
+                    readOptionalMessage(object.get(), CacheIndex.parser(), new AtomicInteger())
                             .map(CacheIndex::getEntriesList)
                             .orElse(List.of())) {
                 entriesById.put(CacheEntries.formatEntryId(entry), entry);
@@ -254,6 +264,21 @@ record StoredCache(ObjectStore store, String uri) {
                     ? Optional.of(parser.parseFrom(bytes, 0, length))
                     : Optional.empty();
         } catch (ObjectNotFoundException | InvalidProtocolBufferException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** An unreadable object counts as absent, unless {@code errorCount} indicates an outage. */
+    private <T> Optional<T> readOptionalMessage(
+            ObjectInfo object, Parser<T> parser, AtomicInteger errorCount) throws IOException {
+        try {
+            return readMessage(object, parser);
+        } catch (StorageException e) {
+            if (e instanceof StoreUnavailableException outage
+                    && (!outage.isInternalError()
+                            || errorCount.incrementAndGet() > MAX_INTERNAL_ERROR_COUNT)) {
+                throw e;
+            }
             return Optional.empty();
         }
     }

@@ -68,6 +68,8 @@ public final class GarbageCollector {
             step.runTask();
         } catch (IOException e) {
             LOG.warn("cannot free old objects in the store: {}", e.toString());
+        } catch (RuntimeException e) {
+            LOG.error("cannot free old objects in the store", e);
         }
     }
 

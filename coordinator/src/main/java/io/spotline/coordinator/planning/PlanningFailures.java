@@ -2,9 +2,12 @@ package io.spotline.coordinator.planning;
 
 import io.spotline.protocol.message.PlanningError;
 import io.spotline.protocol.message.PlanningError.Kind;
+import io.spotline.protocol.message.ProcessCrash;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -22,7 +25,38 @@ final class PlanningFailures {
     /** The workers whose planner has crashed, or could not reach the store. */
     private final Set<Long> faultyWorkerIds = new HashSet<>();
 
+    /** The workers that have been given the order. */
+    private final Set<Long> triedWorkerIds = new HashSet<>();
+
+    private final List<ProcessCrash> kills = new ArrayList<>();
     private int faultCount;
+
+    void addAttempt(long workerId) {
+        triedWorkerIds.add(workerId);
+    }
+
+    /**
+     * Unlike a revoked worker, one that the planner has killed gets a successor that reports it.
+     */
+    void addCrash(ProcessCrash crash) {
+        if (crash.getIsKilled() && triedWorkerIds.remove(crash.getPreviousWorkerId())) {
+            kills.add(crash);
+        }
+    }
+
+    /** Returns the order's final error, if it keeps killing its workers. */
+    Optional<PlanningError> findKillError() {
+        return kills.size() < MIN_FAULT_COUNT
+                ? Optional.empty()
+                : Optional.of(
+                        PlanningError.newBuilder()
+                                .setKind(Kind.KIND_PLANNER_LOST)
+                                .setMessage(
+                                        "%d workers were killed while they planned the job, the last by %s"
+                                                .formatted(
+                                                        kills.size(), kills.getLast().getCause()))
+                                .build());
+    }
 
     /** Returns the order's final error, if {@code error} decides it. */
     Optional<PlanningError> addError(long workerId, PlanningError error) {

@@ -44,10 +44,14 @@ public final class PlanningWorkers {
     /** The workers that have failed an order which another worker has then planned. */
     private final Set<Long> suspectWorkerIds = new HashSet<>();
 
+    /** Of the orders that are being planned. */
+    private final Set<PlanningFailures> openFailures = new HashSet<>();
+
     private long lastPlanningId;
 
     public synchronized void addWorker(
             ControlConnection<LeaderMessage> connection, Registration registration) {
+        openFailures.forEach(failures -> failures.addCrash(registration.getCrash()));
         if (!registration.getHasPlanner()) {
             return;
         }
@@ -88,6 +92,20 @@ public final class PlanningWorkers {
      */
     PlanningReply planOrder(PlanningOrder order) throws InterruptedException {
         PlanningFailures failures = new PlanningFailures();
+        synchronized (this) {
+            openFailures.add(failures);
+        }
+        try {
+            return tryWorkers(order, failures);
+        } finally {
+            synchronized (this) {
+                openFailures.remove(failures);
+            }
+        }
+    }
+
+    private PlanningReply tryWorkers(PlanningOrder order, PlanningFailures failures)
+            throws InterruptedException {
         while (true) {
             Attempt attempt = new Attempt(order.hasSql(), new CompletableFuture<>());
             Candidate worker;
@@ -95,8 +113,10 @@ public final class PlanningWorkers {
             synchronized (this) {
                 worker = awaitWorker(attempt.isSql, failures);
                 if (worker == null) {
-                    return createReply(failures.findRefusal().orElseThrow());
+                    return createReply(
+                            failures.findKillError().or(failures::findRefusal).orElseThrow());
                 }
+                failures.addAttempt(worker.workerId);
                 planningId = ++lastPlanningId;
                 worker.attemptsById.put(planningId, attempt);
             }
@@ -156,7 +176,8 @@ public final class PlanningWorkers {
 
     /**
      * The oldest worker has the warm planner, whichever coordinator leads. Returns null if the
-     * order has a refusal that no registered worker is left to confirm.
+     * order keeps killing its workers, or has a refusal that no registered worker is left to
+     * confirm.
      */
     private synchronized @Nullable Candidate awaitWorker(boolean isSql, PlanningFailures failures)
             throws InterruptedException {
@@ -170,7 +191,8 @@ public final class PlanningWorkers {
                     workersByConnection.values().stream()
                             .filter(worker -> !failures.hasRefused(worker.workerId))
                             .toList();
-            if (candidates.isEmpty() && failures.findRefusal().isPresent()) {
+            if (failures.findKillError().isPresent()
+                    || (candidates.isEmpty() && failures.findRefusal().isPresent())) {
                 return null;
             }
             Optional<Candidate> choice =

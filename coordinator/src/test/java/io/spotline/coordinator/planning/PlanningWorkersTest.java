@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each worker is younger than the ones before it, and replies at once. */
 @Timeout(60)
@@ -87,6 +88,27 @@ class PlanningWorkersTest {
         addWorkers(1, Planner::replyWithPlan);
 
         assertThat(planOrder().hasError()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesAnOrderOnlyIfItKeepsKillingItsWorkers(boolean isKilled) throws Exception {
+        addWorkers(
+                BURST_WORKER_COUNT,
+                planner -> {
+                    planner.close();
+                    Registration.Builder successor = Registration.newBuilder();
+                    successor
+                            .getCrashBuilder()
+                            .setPreviousWorkerId(planner.workerId)
+                            .setCause("signal 9")
+                            .setIsKilled(isKilled);
+                    workers.addWorker(planner, successor.build());
+                });
+        addWorkers(1, Planner::replyWithPlan);
+
+        assertThat(planOrder().getError().getMessage())
+                .matches(isKilled ? "5 workers were killed .*signal 9" : "");
     }
 
     @Test

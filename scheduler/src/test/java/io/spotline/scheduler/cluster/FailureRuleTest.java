@@ -434,6 +434,19 @@ class FailureRuleTest {
                 .isEqualTo(exceedsDiskBudget);
     }
 
+    @Test
+    @ExpectedToFail("A denial can be a fault of all workers, so it is never evidence against a job")
+    void failsJobWhoseInputEveryWorkerIsDenied() {
+        startJob(3, 1);
+
+        cluster.failEveryLease(
+                createFailure(FAILURE_KIND_WORKER, "access to file:///input is denied")
+                        .setIsExternal(true),
+                3600);
+
+        assertThat(cluster.findFailure()).isPresent();
+    }
+
     /** The verdict on rejected records does not pass through {@code FailureRule}. */
     @Test
     void failsForRejectedRecordsOnlyOnceTheMinimumOfWorkersIsBack() {

@@ -11,6 +11,7 @@ import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.ParallelTransfers;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
+import io.spotline.storage.object.StoreUnavailableException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class AttemptFiles {
     private static final int LISTING_PAGE_SIZE = 1000;
     private static final Duration DEFAULT_REFUSAL_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Internal errors are usually transient, but a damaged disk block causes them permanently. */
+    private static final int INTERNAL_ERROR_TIMEOUT_FACTOR = 20;
 
     final ObjectStore store;
     final FileListReader lists;
@@ -160,7 +164,11 @@ public final class AttemptFiles {
                         long firstNanos =
                                 firstRefusalNanosByUri.computeIfAbsent(
                                         cause.getUri(), _ -> nowNanos);
-                        if (nowNanos - firstNanos < refusalTimeout.toNanos()) {
+                        int factor =
+                                cause instanceof StoreUnavailableException
+                                        ? INTERNAL_ERROR_TIMEOUT_FACTOR
+                                        : 1;
+                        if (nowNanos - firstNanos < factor * refusalTimeout.toNanos()) {
                             recentRefusal.set(cause);
                         }
                     }

@@ -57,7 +57,10 @@ public final class PartCopier {
         /** Is called if a source is absent or was found damaged. Returns to continue. */
         default void acceptDamage(IOException cause) throws IOException {}
 
-        /** Is called if the store refuses to read a source. Returns to continue. */
+        /**
+         * Is called if the store refuses to read a source, or has an internal error. Returns to
+         * continue.
+         */
         default void acceptRefusal(StorageException cause) throws IOException {
             throw cause;
         }
@@ -130,7 +133,7 @@ public final class PartCopier {
     /** The failure of a copy does not tell whether its source or its destination is at fault. */
     private void handleFailure(String sourceUri, StorageException failure, Listener listener)
             throws IOException {
-        if (failure instanceof StoreUnavailableException) {
+        if (isOutage(failure)) {
             throw failure;
         }
         try {
@@ -138,13 +141,18 @@ public final class PartCopier {
             try (InputStream input = store.openRange(source, 0, Math.min(1, source.length()))) {
                 var _ = input.read();
             }
-        } catch (StoreUnavailableException e) {
-            throw e;
         } catch (StorageException e) {
+            if (isOutage(e)) {
+                throw e;
+            }
             listener.acceptRefusal(e);
             return;
         }
         throw failure;
+    }
+
+    private static boolean isOutage(StorageException failure) {
+        return failure instanceof StoreUnavailableException e && !e.isInternalError();
     }
 
     /** Returns the new version, if it is verified. */

@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Serves S3 URIs. */
 public final class S3ObjectStore implements ObjectStore {
+    private static final int MIN_UNCHECKED_COPY_COUNT = 16;
+    private static final int MAX_UNCHECKED_COPY_COUNT = 1 << 14;
     private static final Logger LOGGER = LoggerFactory.getLogger(S3ObjectStore.class);
 
     @FunctionalInterface
@@ -55,7 +58,13 @@ public final class S3ObjectStore implements ObjectStore {
     private final S3Deleter deleter;
     private final S3ConditionalWriter conditionalWriter;
     private final long partBytes;
-    private volatile boolean computesCopyChecksums = true;
+
+    /**
+     * How many copies request no checksum, after a refusal of one. Each further refusal doubles it.
+     */
+    private final AtomicInteger uncheckedCopyCount = new AtomicInteger();
+
+    private volatile int nextUncheckedCopyCount = MIN_UNCHECKED_COPY_COUNT;
 
     /** {@code uri} is only for the message about an invalid configuration. */
     public S3ObjectStore(S3Config config, String uri) throws StorageException {
@@ -283,11 +292,13 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public CopyResult copyObject(ObjectInfo source, String uri) throws IOException {
-        if (!computesCopyChecksums) {
+        if (uncheckedCopyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
             return copyObject(source, uri, /* requiresChecksum= */ false);
         }
         try {
-            return copyObject(source, uri, /* requiresChecksum= */ true);
+            CopyResult result = copyObject(source, uri, /* requiresChecksum= */ true);
+            nextUncheckedCopyCount = MIN_UNCHECKED_COPY_COUNT;
+            return result;
         } catch (StoreUnavailableException
                 | StoreAccessDeniedException
                 | ObjectChangedException
@@ -296,7 +307,9 @@ public final class S3ObjectStore implements ObjectStore {
         } catch (StorageException e) {
             // Some S3-compatible servers refuse such a copy, and others omit its checksum.
             CopyResult result = copyObject(source, uri, /* requiresChecksum= */ false);
-            computesCopyChecksums = false;
+            int copyCount = nextUncheckedCopyCount;
+            uncheckedCopyCount.set(copyCount);
+            nextUncheckedCopyCount = Math.min(2 * copyCount, MAX_UNCHECKED_COPY_COUNT);
             LOGGER.debug("Copies are read to verify them: {}", e.getMessage());
             return result;
         }

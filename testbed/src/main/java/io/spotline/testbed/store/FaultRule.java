@@ -32,6 +32,8 @@ public record FaultRule(
         DENY,
         /** Replies 400 InvalidRequest without applying the request. */
         INVALID_REQUEST,
+        /** Replies 500 InternalError without applying the request. */
+        INTERNAL_ERROR,
         /** Applies the request, then closes the connection without a reply. */
         DROP_REPLY,
         /** Closes the connection after half of an object's requested bytes. */

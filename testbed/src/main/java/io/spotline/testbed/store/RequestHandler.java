@@ -206,6 +206,7 @@ final class RequestHandler {
                 case DELAY -> Thread.sleep(rule.delayMillis());
                 case SLOW_DOWN -> throw new S3Error(503, "SlowDown", "injected fault");
                 case DENY -> throw new S3Error(403, "AccessDenied", "injected fault");
+                case INTERNAL_ERROR -> throw new S3Error(500, "InternalError", "injected fault");
                 case INVALID_REQUEST -> throw new S3Error(400, "InvalidRequest", "injected fault");
                 case CONFLICT ->
                         throw new S3Error(409, "ConditionalRequestConflict", "injected fault");

@@ -19,6 +19,7 @@ import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectWriter;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreAccessDeniedException;
+import io.spotline.storage.object.StoreUnavailableException;
 import io.spotline.storage.object.VersionDigests;
 import io.spotline.storage.output.AttemptFiles;
 import io.spotline.storage.output.OutputExporter;
@@ -32,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +42,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A file is read unless the store has confirmed its checksum at the job's own upload or copy. */
 class VerifiedVersionsTest extends StoreServerFixture {
@@ -242,17 +244,20 @@ class VerifiedVersionsTest extends StoreServerFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a\\.bin$", "idx$", "list$"})
-    void findsAReusedFileLostOnlyAfterItsRefusalTimeout(String suffixPattern) throws Exception {
+    @CsvSource({"a\\.bin$, DENY", "idx$, DENY", "list$, DENY", "a\\.bin$, INTERNAL_ERROR"})
+    void findsAReusedFileLostOnlyAfterItsRefusalTimeout(String suffixPattern, Action action)
+            throws Exception {
         var commit = new OutputCommit("s3://data/second", 2, writeIndexedFile(OUTPUT_URI));
         faults.addRule(
-                createRule("*", "out/.*" + suffixPattern, Action.DENY)
-                        .withCount(Integer.MAX_VALUE));
+                createRule("*", "out/.*" + suffixPattern, action).withCount(Integer.MAX_VALUE));
 
         assertThatThrownBy(
                         createVerifierWithRefusalTimeout(commit, Duration.ofHours(1))
                                 ::findDamagedParts)
-                .isInstanceOf(StoreAccessDeniedException.class);
+                .isInstanceOf(
+                        action == Action.DENY
+                                ? StoreAccessDeniedException.class
+                                : StoreUnavailableException.class);
         assertThat(createVerifierWithRefusalTimeout(commit, Duration.ZERO).findDamagedParts())
                 .containsExactly(PART);
     }
@@ -265,6 +270,24 @@ class VerifiedVersionsTest extends StoreServerFixture {
         assertThatThrownBy(
                         createVerifierWithRefusalTimeout(commit, Duration.ZERO)::findDamagedParts)
                 .isInstanceOf(StoreAccessDeniedException.class);
+    }
+
+    @Test
+    void requestsChecksumsOfCopiesAgainAfterOneRefusal() throws Exception {
+        store.putBytes("s3://data/small", TRAILER);
+        ObjectInfo source = store.headObject("s3://data/small");
+        String digest = HexFormat.of().toHexDigits(Crc32c.computeCrc(TRAILER));
+        faults.addRule(createRule("*", "copy-0$", Action.INVALID_REQUEST));
+        List<Boolean> areVerified = new ArrayList<>();
+
+        for (int index = 0; index < 20; index++) {
+            areVerified.add(
+                    store.copyObject(source, "s3://data/copy-" + index)
+                            .findVerifiedVersion(digest)
+                            .isPresent());
+        }
+
+        assertThat(areVerified).startsWith(false).endsWith(true);
     }
 
     @Test

@@ -24,7 +24,8 @@ record AttemptContext(
         Stage stage,
         Path outputFile,
         AttemptLog log,
-        Cancellation cancellation) {
+        Cancellation cancellation,
+        MountCalls mountCalls) {
     static AttemptContext createContext(TaskServices services, WorkerJob job, TaskSpec spec) {
         Stage stage = job.getStage(spec);
         return new AttemptContext(
@@ -36,7 +37,8 @@ record AttemptContext(
                         .partitions()
                         .allocateFile(PartitionId.fromKey(spec.getKey())),
                 services.logs().createLog(spec),
-                new Cancellation());
+                new Cancellation(),
+                new MountCalls(services.getLoop()::runBlocking));
     }
 
     /**

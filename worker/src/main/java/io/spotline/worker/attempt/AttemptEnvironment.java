@@ -233,7 +233,32 @@ final class AttemptEnvironment implements TaskEnvironment {
 
     @Override
     public OutputStore getOutputStore() {
-        return job.createOutputStore();
+        OutputStore store = job.createOutputStore();
+        return new OutputStore() {
+            @Override
+            public String getAttemptsUri() {
+                return store.getAttemptsUri();
+            }
+
+            @Override
+            public void callOnce(Call call) throws IOException {
+                try (var _ = beginOutputCall()) {
+                    store.callOnce(call);
+                }
+            }
+
+            @Override
+            public void callUntilAvailable(Call call) throws IOException {
+                try (var _ = beginOutputCall()) {
+                    store.callUntilAvailable(call);
+                }
+            }
+        };
+    }
+
+    private MountCalls.Call beginOutputCall() {
+        return source.getMountCalls()
+                .beginCall(job.getDefinition().getOutputUri(), MountCalls.UNKNOWN_BYTE_COUNT);
     }
 
     @Override

@@ -10,15 +10,19 @@ import io.spotline.worker.job.TaskServices;
 import io.spotline.worker.job.WorkerJob;
 import io.spotline.worker.sidefile.SideFileCache;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The side files that one attempt uses or is the source of. Thread-safe. */
 public final class AttemptSideFiles {
+    private static final Duration MOUNT_CHECK_INTERVAL = Duration.ofSeconds(5);
+
     private final TaskServices services;
     private final WorkerJob job;
     private final StageLookup stages;
@@ -86,17 +90,42 @@ public final class AttemptSideFiles {
 
     private void readChunks(SideFileCopy copy, int firstChunkIndex, int endChunkIndex)
             throws IOException {
-        services.store()
-                .callUntilAvailable(
-                        _ -> {
-                            SourceInput source =
-                                    new SourceInput(
-                                            services,
-                                            job,
-                                            TaskSpec.getDefaultInstance(),
-                                            /* maxPrefetchBytes= */ 0);
-                            copy.readFromStore(firstChunkIndex, endChunkIndex, source::openSource);
-                            return copy;
+        MountCalls mountCalls = new MountCalls(services.getLoop()::runBlocking);
+        AtomicBoolean hasEnded = new AtomicBoolean();
+        watchReads(services, copy, mountCalls, hasEnded);
+        try {
+            services.store()
+                    .callUntilAvailable(
+                            _ -> {
+                                SourceInput source =
+                                        new SourceInput(
+                                                services,
+                                                job,
+                                                TaskSpec.getDefaultInstance(),
+                                                /* maxPrefetchBytes= */ 0,
+                                                mountCalls);
+                                copy.readFromStore(
+                                        firstChunkIndex, endChunkIndex, source::openSource);
+                                return copy;
+                            });
+        } finally {
+            hasEnded.set(true);
+        }
+    }
+
+    /** A download outlives the attempt that has started it, so it has a timer of its own. */
+    private static void watchReads(
+            TaskServices services, SideFileCopy copy, MountCalls calls, AtomicBoolean hasEnded) {
+        services.getLoop()
+                .scheduleAction(
+                        MOUNT_CHECK_INTERVAL,
+                        () -> {
+                            IOException failure = calls.checkProgress(MOUNT_CHECK_INTERVAL);
+                            if (failure != null) {
+                                services.sideFiles().abandonDownload(copy, failure);
+                            } else if (!hasEnded.get()) {
+                                watchReads(services, copy, calls, hasEnded);
+                            }
                         });
     }
 

@@ -73,7 +73,13 @@ final class FetchPhase {
         spec = context.spec();
         stage = context.stage();
         sideFiles = new AttemptSideFiles(context.services(), job, spec);
-        source = new SourceInput(context.services(), job, spec, computeMaxPrefetchBytes(context));
+        source =
+                new SourceInput(
+                        context.services(),
+                        job,
+                        spec,
+                        computeMaxPrefetchBytes(context),
+                        context.mountCalls());
         needsScan = SourceSplits.isSequential(spec.getSplitsList());
     }
 

@@ -46,6 +46,7 @@ final class SourceInput {
     private static final int COPY_BUFFER_BYTES = 64 << 10;
 
     private final StoreClient store;
+    private final MountCalls mountCalls;
     private final MemoryPool memory;
     private final SourceReadCounter readCounter;
     private final String checkpointUri;
@@ -70,7 +71,13 @@ final class SourceInput {
     private record Prefetch(ObjectInfo object, long startOffset, MemorySegment content) {}
 
     /** Reserves up to {@code maxPrefetchBytes}. The kernel already reads ahead in local files. */
-    SourceInput(TaskServices services, WorkerJob job, TaskSpec spec, long maxPrefetchBytes) {
+    SourceInput(
+            TaskServices services,
+            WorkerJob job,
+            TaskSpec spec,
+            long maxPrefetchBytes,
+            MountCalls mountCalls) {
+        this.mountCalls = mountCalls;
         store = services.store();
         pendingS3ReadCount = new AtomicInteger();
         memory = services.fetchContext().memory();
@@ -94,6 +101,7 @@ final class SourceInput {
     /** Creates the input of a second pass, which shares what {@code original} has on disk. */
     SourceInput(SourceInput original) {
         store = original.store;
+        mountCalls = original.mountCalls;
         pendingS3ReadCount = original.pendingS3ReadCount;
         memory = original.memory;
         readCounter = original.readCounter;
@@ -127,6 +135,10 @@ final class SourceInput {
 
     private static ObjectInfo getObject(InputSplit split) {
         return new ObjectInfo(split.getUri(), split.getObjectLength(), split.getEtag());
+    }
+
+    MountCalls getMountCalls() {
+        return mountCalls;
     }
 
     InputAnnotations getAnnotations() {
@@ -306,7 +318,7 @@ final class SourceInput {
             long startNanos = System.nanoTime();
             int requestCount = StorageUris.isS3Uri(object.uri()) ? 1 : 0;
             pendingS3ReadCount.addAndGet(requestCount);
-            try {
+            try (var _ = mountCalls.beginCall(object.uri(), MountCalls.UNKNOWN_BYTE_COUNT)) {
                 int byteCount =
                         store.readPinned(objects -> readRemainder(objects, target, offset, length));
                 recordWait(startNanos);

@@ -182,10 +182,15 @@ public final class TaskAttempt
      * Tells the leader if the task has consumed or emitted a record in the last {@code interval}.
      */
     public void checkActivity(Duration interval) {
-        IOException uploadFailure = upload == null ? null : upload.checkProgress(interval);
-        if (uploadFailure != null) {
+        IOException mountFailure = context.mountCalls().checkProgress(interval);
+        if (mountFailure != null) {
             // The report does not wait for the blocked thread, whose outcome is then ignored.
-            failAttempt(TaskFailures.classifyException(uploadFailure));
+            TaskFailedException failure = TaskFailures.classifyException(mountFailure);
+            if (phase == Phase.UPLOADING) {
+                failAttempt(failure);
+            } else {
+                reportHang(failure.getKind(), failure.getFailure().toBuilder());
+            }
         } else if (computation.pollActivity() || inputs.pollActivity()) {
             job.reportEvent(WorkerEvent.newBuilder().setActiveAttemptId(spec.getAttemptId()));
             hangDetector.resetTimeouts();
@@ -222,12 +227,12 @@ public final class TaskAttempt
                                             environment == null
                                                     ? List.of()
                                                     : environment.listCommands()),
-                            this::reportHang);
+                            failure -> reportHang(FailureKind.FAILURE_KIND_TASK, failure));
         }
     }
 
     /** The report does not wait for the cancellation, which the task may ignore. */
-    private void reportHang(Failure.Builder failure) {
+    private void reportHang(FailureKind kind, Failure.Builder failure) {
         if (phase == Phase.FINISHED) {
             return;
         }
@@ -235,7 +240,7 @@ public final class TaskAttempt
         WorkerEvent.Builder event = WorkerEvent.newBuilder();
         event.getTaskFailedBuilder()
                 .setAttemptId(spec.getAttemptId())
-                .setKind(FailureKind.FAILURE_KIND_TASK)
+                .setKind(kind)
                 .setFailure(failure.setInput("partition " + spec.getKey().getPartitionIndex()))
                 .setComputeMicros(describeTask().getSlotMicros());
         services.logs().closeLog(context.log(), /* isFailure= */ true);

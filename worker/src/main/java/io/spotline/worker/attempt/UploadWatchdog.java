@@ -6,9 +6,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Decides that an upload to a directory is blocked. A call on a blocked mount neither returns nor
- * fails, not even after the mount is replaced. Time advances only by calls, so a pause of the
- * process does not count. Confined to the worker loop.
+ * Decides that an upload to a directory, or another of the {@link MountCalls}, is blocked. A call
+ * on a blocked mount neither returns nor fails, not even after the mount is replaced. Time advances
+ * only by calls, so a pause of the process does not count. Confined to the worker loop.
  */
 final class UploadWatchdog {
     static final Duration TIMEOUT = Duration.ofSeconds(20);

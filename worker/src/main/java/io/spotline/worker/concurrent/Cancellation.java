@@ -9,7 +9,7 @@ import java.util.function.Supplier;
  * returns a result, so it can release what it holds. Thread-safe.
  */
 public final class Cancellation {
-    private final List<Thread> threads = new ArrayList<>();
+    private final List<Run> runs = new ArrayList<>();
     private volatile boolean isCancelled;
 
     public boolean isCancelled() {
@@ -21,28 +21,53 @@ public final class Cancellation {
         isCancelled = true;
     }
 
-    /** Sets the flag and interrupts the threads that are in {@link #runInterruptibly}. */
+    /**
+     * Sets the flag and interrupts the threads that are in {@link #runInterruptibly}. It waits for
+     * none: the interrupt of a thread in a file channel returns only with that thread's system
+     * call, which is never on a blocked mount.
+     */
     public synchronized void interruptThreads() {
         isCancelled = true;
-        threads.forEach(Thread::interrupt);
+        runs.forEach(
+                run ->
+                        Thread.ofPlatform()
+                                .daemon()
+                                .name("interrupter")
+                                .start(run::interruptThread));
     }
 
     /** Runs {@code work} on the calling thread, and returns with its interrupt status cleared. */
     public <T> T runInterruptibly(Supplier<T> work) {
-        Thread thread = Thread.currentThread();
+        Run run = new Run();
         synchronized (this) {
-            threads.add(thread);
+            runs.add(run);
             if (isCancelled) {
-                thread.interrupt();
+                run.interruptThread();
             }
         }
         try {
             return work.get();
         } finally {
             synchronized (this) {
-                threads.remove(thread);
-                Thread.interrupted();
+                runs.remove(run);
             }
+            run.endRun();
+        }
+    }
+
+    private static final class Run {
+        private final Thread thread = Thread.currentThread();
+        private boolean hasEnded;
+
+        synchronized void interruptThread() {
+            if (!hasEnded) {
+                thread.interrupt();
+            }
+        }
+
+        synchronized void endRun() {
+            hasEnded = true;
+            Thread.interrupted();
         }
     }
 }

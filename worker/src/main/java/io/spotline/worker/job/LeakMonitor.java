@@ -156,7 +156,8 @@ public final class LeakMonitor {
             if (threads.isEmpty()) {
                 checkCountsByEndedJob.remove(job);
             } else if (checkCount == 1) {
-                threads.forEach(Thread::interrupt);
+                // The interrupt of a thread on a blocked mount blocks too.
+                threads.forEach(thread -> loop.runBlocking(thread::interrupt));
             } else {
                 leakedThreads.addAll(threads);
                 if (checkCount == 2) {

@@ -25,6 +25,11 @@ final class CrashAnalysis {
         ProcessCrash.Builder crash =
                 ProcessCrash.newBuilder()
                         .setPreviousWorkerId(record.getWorkerId())
+                        .setIsKilled(
+                                !record.hasRestartCause()
+                                        && !record.getHasCalledExit()
+                                        && errorReport.isEmpty()
+                                        && exitStatus > SIGNAL_STATUS_BASE)
                         .setCause(describeCause(record, exitStatus, errorReport));
         if (crashedAttempts.isEmpty() && record.getLoadedJobIdsCount() > 1) {
             // A job without a running task has initializers, threads and static fields too.

@@ -109,6 +109,11 @@ public final class CrashRecord {
         file = null;
     }
 
+    /** Leaves the next JVM no partitions and no leader state, which a worker id of 0 indicates. */
+    synchronized void discardState() {
+        record.clear();
+    }
+
     /** Ends the record of a JVM that is about to halt itself. */
     synchronized void recordRestart(String cause, boolean areJobsSuspect) {
         if (!areJobsSuspect) {

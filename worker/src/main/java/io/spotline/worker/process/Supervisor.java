@@ -133,6 +133,12 @@ public final class Supervisor {
                 UNDELAYED_RESTART_EXIT_STATUS);
     }
 
+    /** Like {@link #restartJvm}, but the next JVM adopts nothing from this one. */
+    public void restartJvmWithoutState(String cause) {
+        crashRecord.discardState();
+        restartJvm(cause, /* areJobsSuspect= */ false);
+    }
+
     private void haltJvm(String cause, boolean areJobsSuspect, int exitStatus) {
         if (isPresent) {
             try {

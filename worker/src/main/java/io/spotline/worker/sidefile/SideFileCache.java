@@ -238,6 +238,16 @@ public final class SideFileCache {
         }
     }
 
+    /** Fails the users of {@code copy} without waiting for its threads, which are blocked. */
+    public synchronized void abandonDownload(SideFileCopy copy, IOException failure) {
+        Entry entry = entriesByKey.get(copy.getSet().getKey());
+        if (entry != null
+                && copy.equals(entry.copy)
+                && entry.sealedCopy.completeExceptionally(failure)) {
+            discardIfUnusable(entry.set.getKey());
+        }
+    }
+
     /** Returns the keys of the copies that have a chunk, for a registration. */
     public synchronized List<Long> listKeys() {
         return entriesByKey.entrySet().stream()

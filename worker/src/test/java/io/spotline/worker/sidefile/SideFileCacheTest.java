@@ -41,6 +41,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -207,6 +208,31 @@ class SideFileCacheTest {
         waitForCorrectCopy(new Machine().acquireEntry(2));
 
         assertThat(storeChunkCount).hasValue(set.getChunkCount());
+    }
+
+    @Test
+    void startsAnotherDownloadWhileAnAbandonedOneStaysBlocked() throws Exception {
+        Machine machine = new Machine();
+        CompletableFuture<SideFileCopy> blockedCopy = new CompletableFuture<>();
+        CompletableFuture<Boolean> mountReturn = new CompletableFuture<>();
+        SideFileCache.Entry blocked =
+                machine.cache.acquireEntry(
+                        set,
+                        StageKey.getDefaultInstance(),
+                        (copy, _, _) -> {
+                            blockedCopy.complete(copy);
+                            mountReturn.join();
+                        });
+        try {
+            machine.cache.abandonDownload(
+                    blockedCopy.get(Conditions.TIMEOUT.toSeconds(), TimeUnit.SECONDS),
+                    new IOException("check the mount"));
+
+            assertThat(blocked.getSealedCopy()).isCompletedExceptionally();
+            waitForCorrectCopy(machine.acquireEntry(1));
+        } finally {
+            mountReturn.complete(true);
+        }
     }
 
     @Test
