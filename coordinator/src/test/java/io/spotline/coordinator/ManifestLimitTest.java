@@ -13,9 +13,13 @@ import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.manifest.FileLists;
 import java.net.http.HttpResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job whose parts cannot fit its manifest is refused before it runs. */
 class ManifestLimitTest extends SingleMemberFixture {
+    private String namePrefix = "S";
+
     @Test
     void refusesAJobWithTooManyParts() throws Exception {
         SubmitRequest.Builder request = group.createRequest("output");
@@ -41,6 +45,15 @@ class ManifestLimitTest extends SingleMemberFixture {
                         TestGroup.parseError(submitBranches("parts", 6000, /* writesParts= */ true))
                                 .getMessage())
                 .contains("1200000 files");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s3://bucket/S", "/data/S", "./S", "../S"})
+    void acceptsBranchesThatAreNamedByPaths(String prefix) throws Exception {
+        namePrefix = prefix;
+
+        assertThat(submitBranches("output", 1, /* writesParts= */ true).statusCode())
+                .isBetween(200, 201);
     }
 
     /** Each branch has 200 tasks before its sink. */
@@ -75,7 +88,10 @@ class ManifestLimitTest extends SingleMemberFixture {
         shape.addStagesBuilder().setTemplateIndex(2).addInputs(input.setStageIndex(1));
         graph.addScattersBuilder().setTemplateCount(3).setBranchCount(branchCount);
         for (int index = 0; index < branchCount; index++) {
-            graph.addBranchesBuilder().setName("S" + index).addSourcesBuilder().setRangeCount(1);
+            graph.addBranchesBuilder()
+                    .setName(namePrefix + index)
+                    .addSourcesBuilder()
+                    .setRangeCount(1);
         }
         return group.postJob(request);
     }

@@ -49,6 +49,7 @@ final class ManifestLimit {
             if (RetainedResults.isSink(stage) && !stage.getIsTemplate()) {
                 addParts(
                         stage.getOutputName(),
+                        "",
                         stage.getFileSuffix().equals(FileLists.SUFFIX) ? 1 : taskCounts[index]);
             }
         }
@@ -79,7 +80,7 @@ final class ManifestLimit {
                                                                 .getWritesBranchParts())
                                 .map(input -> taskCounts[input])
                                 .sum();
-                addParts(template.getOutputName() + "/" + branch.getName(), Math.max(1, partCount));
+                addParts(template.getOutputName(), branch.getName() + "/", Math.max(1, partCount));
             }
         }
     }
@@ -103,12 +104,18 @@ final class ManifestLimit {
                 .orElse(1);
     }
 
-    /** The suffix of a branch's parts is unknown, and the usual ones have 4 characters. */
-    private void addParts(String directoryPath, int partCount) {
+    /**
+     * The suffix of a branch's parts is unknown, and the usual ones have 4 characters. Only the
+     * length of {@code branchPrefix} counts, because it is not encoded and need not be a valid
+     * path.
+     */
+    private void addParts(String outputName, String branchPrefix, int partCount) {
         fileCount += partCount;
         byteCount +=
                 partCount
                         * OutputManifest.estimateEntryBytes(
-                                OutputLayout.getFinalPath(directoryPath, ".tsv", 0, partCount));
+                                branchPrefix
+                                        + OutputLayout.getFinalPath(
+                                                outputName, ".tsv", 0, partCount));
     }
 }
