@@ -9,6 +9,7 @@ import io.spotline.scheduler.model.JobListener;
 import io.spotline.scheduler.model.JobRun;
 import io.spotline.scheduler.model.LoadedBranches;
 import io.spotline.scheduler.model.Partition;
+import io.spotline.scheduler.model.ScatterRun;
 import io.spotline.scheduler.model.StageRun;
 import io.spotline.scheduler.transfer.CheckpointTransfers;
 import java.util.List;
@@ -69,27 +70,40 @@ public final class BranchUnloader implements JobListener {
 
     /**
      * Loads the next hits if few restores wait, and lets the tasks that read them demand their
-     * inputs.
+     * inputs. Hits wait for earlier scatters, because the disks may hold only one scatter's files.
      */
     public void admitHits(JobRun job) {
-        LoadedBranches loaded = job.branches.loaded;
-        if (!loaded.hasWaitingHit() || countWaitingRestores(job) >= MIN_WAITING_RESTORE_COUNT) {
+        if (!job.branches.loaded.hasWaitingHit()) {
             return;
         }
+        for (ScatterRun scatter : job.branches.getScatters()) {
+            if (countWaitingRestores(job) >= MIN_WAITING_RESTORE_COUNT) {
+                return;
+            }
+            admitHits(job.branches.loaded, scatter);
+            if (job.branches.willFreeDisks(scatter)) {
+                return;
+            }
+        }
+    }
+
+    private void admitHits(LoadedBranches loaded, ScatterRun scatter) {
         int loadedCount = 0;
+        boolean hasAdmittedHit = false;
         for (BranchRun hit;
                 loadedCount < MIN_WAITING_RESTORE_COUNT
-                        && (hit = loaded.admitWaitingHit()) != null; ) {
+                        && (hit = loaded.admitWaitingHit(scatter)) != null;
+                hasAdmittedHit = true) {
             for (StageRun standIn : hit.getStages()) {
                 loadedCount +=
                         standIn.isLoaded() || standIn.isSink() ? 0 : standIn.partitions.size();
             }
             lineage.reviewBranch(hit);
         }
-        job.branches.getScatters().stream()
-                .flatMap(scatter -> scatter.gatherStages.stream())
-                .forEach(stage -> stage.partitions.forEach(lineage::markChanged));
-        lineage.propagateChanges();
+        if (hasAdmittedHit) {
+            scatter.gatherStages.forEach(stage -> stage.partitions.forEach(lineage::markChanged));
+            lineage.propagateChanges();
+        }
     }
 
     private static int countWaitingRestores(JobRun job) {

@@ -37,13 +37,16 @@ public final class BranchAdmitter {
     /** Starts the branches of one scatter before those of the next. */
     public void admitBranches(JobRun job) {
         boolean followsRunningScatter = false;
+        boolean followsDiskUser = false;
         for (ScatterRun scatter : job.branches.getScatters()) {
 
             if (scatter.hasPendingBranches()) {
                 boolean hasSharedInputs =
                         scatter.sharedStages.stream().allMatch(StageRun::isCompleted);
                 // The shared inputs may then depend on the earlier scatter.
-                if (hasSharedInputs || !followsRunningScatter) {
+                // A branch that does not fit starts only if no earlier scatter will free the disks.
+                if ((hasSharedInputs || !followsRunningScatter)
+                        && (!followsDiskUser || fitsDisks(job, scatter))) {
                     startBranches(job, scatter, hasSharedInputs ? MAX_BRANCHES_PER_SLOT : 1);
                 }
                 if (scatter.hasPendingBranches()) {
@@ -58,6 +61,7 @@ public final class BranchAdmitter {
                 scatter.templateStages.forEach(lineage::abandonStage);
             }
             followsRunningScatter |= !scatter.hasEnded();
+            followsDiskUser |= job.branches.willFreeDisks(scatter);
         }
     }
 
@@ -88,10 +92,13 @@ public final class BranchAdmitter {
     private boolean fitsDisks(JobRun job, ScatterRun nextScatter) {
         int copyCount = job.policy.makesCopies() ? 2 : 1;
         double byteCount = 0;
+        // The hits of later scatters are restored later.
+        boolean isLater = false;
         for (ScatterRun scatter : job.branches.getScatters()) {
             byteCount +=
-                    scatter.getWaitingBytes()
+                    (isLater ? 0 : scatter.getWaitingBytes())
                             + copyCount * scatter.estimatePeakBytes(scatter == nextScatter ? 1 : 0);
+            isLater |= scatter == nextScatter;
         }
         double budgetBytes = fleet.sumDiskBudgetBytes();
         return byteCount <= USABLE_DISK_FRACTION * budgetBytes

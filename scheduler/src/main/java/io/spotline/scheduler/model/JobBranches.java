@@ -374,6 +374,17 @@ public final class JobBranches {
     }
 
     /**
+     * Returns whether {@code scatter} has work that needs no later scatter, and after which its
+     * files can be deleted. An order of the {@link DiskSchedule} can make it wait for any stage.
+     */
+    public boolean willFreeDisks(ScatterRun scatter) {
+        return job.diskSchedule.order == DiskSchedule.Order.CONCURRENT
+                && (scatter.hasUnblockedBranch()
+                        || scatter.isBeingGathered()
+                        || job.cache.isSaving(scatter));
+    }
+
+    /**
      * Returns whether {@code stage} gathers a dataset of branches of which some have not ended or
      * lack the checkpoints for their cache entries, or whether its reuse depends on their results.
      */

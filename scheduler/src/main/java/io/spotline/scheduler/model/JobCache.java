@@ -271,6 +271,11 @@ public final class JobCache {
         return !unsavedIndexes.isEmpty();
     }
 
+    boolean isSaving(ScatterRun scatter) {
+        int lastIndex = scatter.firstBranchIndex + scatter.branchCount - 1;
+        return unsavedIndexes.previousSetBit(lastIndex) >= scatter.firstBranchIndex;
+    }
+
     /** Returns whether {@code stage} has yet to be uploaded, or to be copied to the cache. */
     public boolean needsCheckpoint(StageRun stage) {
         return stage.branch != null

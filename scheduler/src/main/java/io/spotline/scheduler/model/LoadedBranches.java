@@ -1,7 +1,9 @@
 package io.spotline.scheduler.model;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ public final class LoadedBranches {
     private final SequencedSet<StageRun> gatheredStages = new LinkedHashSet<>();
 
     /** The hits whose restores have yet to start, in the order of the items. */
-    private final SequencedSet<BranchRun> waitingHits = new LinkedHashSet<>();
+    private final Map<ScatterRun, SequencedSet<BranchRun>> waitingHitsByScatter = new HashMap<>();
 
     private long gatheredPartitionCount;
     private long maxPartitionCount = Integer.MAX_VALUE;
@@ -54,26 +56,37 @@ public final class LoadedBranches {
     }
 
     void addHit(BranchRun hit) {
-        waitingHits.add(hit);
+        waitingHitsByScatter.computeIfAbsent(hit.scatter, _ -> new LinkedHashSet<>()).add(hit);
     }
 
     public boolean hasWaitingHit() {
-        return !waitingHits.isEmpty();
+        return !waitingHitsByScatter.isEmpty();
     }
 
-    /** Returns the next hit whose restores are to start, if any. */
-    public @Nullable BranchRun admitWaitingHit() {
-        return waitingHits.isEmpty() ? null : waitingHits.removeFirst();
+    /** Returns the next hit of {@code scatter} whose restores are to start, if any. */
+    public @Nullable BranchRun admitWaitingHit(ScatterRun scatter) {
+        SequencedSet<BranchRun> hits = waitingHitsByScatter.get(scatter);
+        if (hits == null) {
+            return null;
+        }
+        if (hits.size() == 1) {
+            waitingHitsByScatter.remove(scatter);
+        }
+        return hits.removeFirst();
     }
 
     /** Returns whether {@code stage} is a stand-in that no demand may load yet. */
     public boolean isWaitingStandIn(StageRun stage) {
-        return !stage.isLoaded() && waitingHits.contains(stage.branch);
+        if (stage.isLoaded() || stage.branch == null) {
+            return false;
+        }
+        SequencedSet<BranchRun> hits = waitingHitsByScatter.get(stage.branch.scatter);
+        return hits != null && hits.contains(stage.branch);
     }
 
     /** Returns whether {@code task} reads a stand-in that no demand may load yet. */
     public boolean awaitsHit(Task task) {
-        return !waitingHits.isEmpty()
+        return hasWaitingHit()
                 && task.stage.plan.hasGather()
                 && task.stage.inputEdges.listProducers(task).stream()
                         .anyMatch(this::isWaitingStandIn);

@@ -130,6 +130,20 @@ public final class ScatterRun {
         return runningCount > controls.countWaitingBranches();
     }
 
+    /** Returns whether an incomplete gathering stage waits for no branch and no other stage. */
+    boolean isBeingGathered() {
+        return hasEnded()
+                && gatherStages.stream()
+                        .anyMatch(stage -> !stage.isCompleted() && hasPlanInputs(stage));
+    }
+
+    /** The first run or the rebuild of such an input can need a later scatter. */
+    private static boolean hasPlanInputs(StageRun stage) {
+        return stage.plan.getInputsList().stream()
+                .map(input -> stage.job.stages.get(input.getStageIndex()))
+                .allMatch(input -> input.isCompleted() && input.lineage.missingIndexes.isEmpty());
+    }
+
     public int getRunningCount() {
         return runningCount;
     }

@@ -3,11 +3,8 @@ package io.spotline.scheduler.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.protocol.message.InputKind;
-import io.spotline.protocol.message.PartitionInfo;
 import io.spotline.protocol.message.Transfer;
-import io.spotline.protocol.message.TransferFinished;
 import io.spotline.protocol.message.TransferKind;
-import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.lineage.LocationPublisher;
@@ -76,22 +73,9 @@ class LocationPublisherTest {
         for (long workerId = 1; workerId <= WORKER_COUNT; workerId++) {
             for (Transfer transfer : List.copyOf(cluster.transfersByWorkerId.get(workerId))) {
                 if (transfer.getKind() == TransferKind.TRANSFER_KIND_COPY) {
-                    cluster.reportEvent(workerId, createSuccess(transfer));
+                    cluster.reportEvent(workerId, ScriptedCluster.createSuccess(transfer));
                 }
             }
         }
-    }
-
-    private static WorkerEvent.Builder createSuccess(Transfer transfer) {
-        return WorkerEvent.newBuilder()
-                .setTransferFinished(
-                        TransferFinished.newBuilder()
-                                .setTransferId(transfer.getTransferId())
-                                .setKind(transfer.getKind())
-                                .setOutcome(TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED)
-                                .setPartition(
-                                        PartitionInfo.newBuilder()
-                                                .setKey(transfer.getKey())
-                                                .setDigest(transfer.getDigest())));
     }
 }

@@ -35,6 +35,8 @@ import io.spotline.protocol.message.TaskFailed;
 import io.spotline.protocol.message.TaskSpec;
 import io.spotline.protocol.message.TaskSucceeded;
 import io.spotline.protocol.message.Transfer;
+import io.spotline.protocol.message.TransferFinished;
+import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.protocol.message.WorkerReport;
 import io.spotline.protocol.message.WorkerStatus;
@@ -367,6 +369,19 @@ final class ScriptedCluster {
                 lease.workerId(),
                 WorkerEvent.newBuilder()
                         .setTaskFailed(failure.setAttemptId(lease.task().getAttemptId())));
+    }
+
+    static WorkerEvent.Builder createSuccess(Transfer transfer) {
+        return WorkerEvent.newBuilder()
+                .setTransferFinished(
+                        TransferFinished.newBuilder()
+                                .setTransferId(transfer.getTransferId())
+                                .setKind(transfer.getKind())
+                                .setOutcome(TransferOutcome.TRANSFER_OUTCOME_SUCCEEDED)
+                                .setPartition(
+                                        PartitionInfo.newBuilder()
+                                                .setKey(transfer.getKey())
+                                                .setDigest(transfer.getDigest())));
     }
 
     static TaskFailed.Builder createFailure(FailureKind kind, String message) {
