@@ -9,12 +9,9 @@ import io.spotline.execution.TestJobs;
 import io.spotline.execution.loader.LoadedJob;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.StageGraph;
-import io.spotline.storage.ObjectStores;
-import io.spotline.storage.object.ObjectStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,15 +52,7 @@ class BranchDefinitionTest {
                                 .replace("SHARED", sharedExpression)
                                 .replace("THRESHOLD", thresholdExpression),
                         file.toString());
-        StageGraph graph;
-        try (ObjectStore store = ObjectStores.createDefault();
-                LoadedJob job =
-                        JobLoader.loadJob(
-                                jar,
-                                "org.example.Edited",
-                                new DefinitionContext.Client(Map.of(), store, true))) {
-            graph = job.getStageGraph();
-        }
+        StageGraph graph = EditedJobs.identifyBranches(jar);
         JobStart.Builder start = JobStart.newBuilder().setGraph(graph);
         start.getDefinitionBuilder()
                 .setClassName("org.example.Edited")

@@ -3,9 +3,14 @@ package io.spotline.execution.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spotline.api.Job;
+import io.spotline.execution.loader.LoadedJob;
+import io.spotline.protocol.message.StageGraph;
+import io.spotline.storage.ObjectStores;
+import io.spotline.storage.object.ObjectStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.spi.ToolProvider;
 
 /** Compiles a job with a library, after replacing each EDIT in its source. */
@@ -146,5 +151,17 @@ final class EditedJobs {
         String[] words = Arrays.stream(arguments).map(Object::toString).toArray(String[]::new);
         assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, words))
                 .isZero();
+    }
+
+    /** Returns the graph of the job in {@code jar}, as for a submission with a cache. */
+    static StageGraph identifyBranches(Path jar) throws Exception {
+        try (ObjectStore store = ObjectStores.createDefault();
+                LoadedJob job =
+                        JobLoader.loadJob(
+                                jar,
+                                "org.example.Edited",
+                                new DefinitionContext.Client(Map.of(), store, true))) {
+            return job.getStageGraph();
+        }
     }
 }

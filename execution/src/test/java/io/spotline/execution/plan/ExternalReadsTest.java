@@ -15,8 +15,6 @@ import io.spotline.format.partition.Compression;
 import io.spotline.protocol.message.DependencyRecord;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.protocol.message.StageGraph;
-import io.spotline.storage.ObjectStores;
-import io.spotline.storage.object.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -296,15 +294,7 @@ class ExternalReadsTest {
         if (start.getGraph().getBranchesCount() == 0) {
             return JobLoader.loadSubmittedJob(jar, start);
         }
-        StageGraph graph;
-        try (ObjectStore store = ObjectStores.createDefault();
-                LoadedJob job =
-                        JobLoader.loadJob(
-                                jar,
-                                "org.example.Edited",
-                                new DefinitionContext.Client(Map.of(), store, true))) {
-            graph = job.getStageGraph();
-        }
+        StageGraph graph = EditedJobs.identifyBranches(jar);
         // A worker's graph has no branches.
         return new RandomlyDividedJob(
                 JobLoader.loadSubmittedJob(jar, start.toBuilder().setGraph(graph).build()), 0) {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An ignored signal has no effect on the system calls of a traced program. */
 @Timeout(60)
@@ -76,6 +78,13 @@ class IgnoredSignalsTest {
         scripts.variables.put("PROGRAM", PREAMBLE + statements);
 
         compareOutputs("python3 -c \"$PROGRAM\" | (sleep 0.5; cksum)");
+    }
+
+    @Test
+    @ExpectedToFail("A continuation could lose the descriptors that it receives")
+    void completesAMessageWithAControlBuffer() throws Exception {
+        completesBlockedTransfer(
+                "left, right = socket.socketpair()\nif os.fork() == 0: right.send(b'a'); time.sleep(1); right.send(b'b'); os._exit(0)\nprint(left.recvmsg(2, 64, socket.MSG_WAITALL)[0])");
     }
 
     @ParameterizedTest
