@@ -3,13 +3,16 @@ package io.spotline.storage.s3;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
 /**
  * Finds the replies whose connection has ended inside their headers, which the HTTP client takes
@@ -19,14 +22,21 @@ final class CutReplies implements ExecutionInterceptor {
     @Override
     public void afterUnmarshalling(
             Context.AfterUnmarshalling context, ExecutionAttributes attributes) {
-        if (context.response() instanceof HeadObjectResponse head
-                && (head.contentLength() == null || !isWholeEtag(head))) {
-            throw SdkClientException.create("the reply to HEAD lacks Content-Length or ETag");
+        boolean isWhole =
+                switch (context.response()) {
+                    case HeadObjectResponse head ->
+                            head.contentLength() != null && isWholeEtag(head.eTag());
+                    case CreateMultipartUploadResponse upload -> upload.uploadId() != null;
+                    case UploadPartResponse part -> isWholeEtag(part.eTag());
+                    default -> true;
+                };
+        if (!isWhole) {
+            throw SdkClientException.create("the reply lacks its Content-Length, ETag or UploadId");
         }
     }
 
-    private static boolean isWholeEtag(HeadObjectResponse head) {
-        return head.eTag() != null && head.eTag().matches("(W/)?\".+\"|[^\"]+");
+    private static boolean isWholeEtag(@Nullable String etag) {
+        return etag != null && etag.matches("(W/)?\".+\"|[^\"]+");
     }
 
     /**

@@ -42,6 +42,14 @@ class S3ReplyTest extends S3MockFixture {
     }
 
     @Test
+    void repeatsTheStartOfAnUploadUntilItsIdArrives() throws IOException {
+        addReply("POST", 200, "");
+        putMultipartFile(
+                "<CompleteMultipartUploadResult><ETag>e</ETag></CompleteMultipartUploadResult>");
+        assertThat(replies).isEmpty();
+    }
+
+    @Test
     void acceptsOwnObjectWhenRepeatedCompletionFindsNoUpload() throws IOException {
         putMultipartFile(INTERNAL_ERROR, "<Error><Code>NoSuchUpload</Code></Error>");
         assertThat(replies).isEmpty();
