@@ -37,7 +37,21 @@ The coordinators and the store have ext4 on loop devices. After SIGKILL, `EXT4_I
 Copying the image instead is not atomic while ext4 writes. Loop devices need root, so `bin/test` leaves this to `PowerLossTest`. A loop device never reorders or tears a write;
 the damage that follows some power losses stands for that.
 
-A campaign of 100 seeds is in progress.
+`bin/check-promises run --seeds 21100-21199 --parallel 6 --fault-seconds 40` took 46 minutes at a load average of 140 to 260. The build was cfceca99 with the
+[fix for damaged versions](bugs/damaged-version-or-deleted-lock-stops-coordinator.md). Each seed ran once.
+
+| Event | Count |
+| --- | --- |
+| Power losses of some coordinators; of all nodes with the store | 319; 41 |
+| Disks after them: intact, empty, old, damaged | 292, 131, 156, 141 |
+| Jobs: completed, cancelled, failed as intended | 790, 429, 53 |
+| Saved checkpoints | 3,325 |
+
+**In all 100 runs the cluster returned by itself, and lost no acknowledged submission, cancellation, checkpoint, output or reported time.** Two runs failed another check, and neither check was changed:
+
+- **21105, `accounting`.** A job that later failed omits two tasks of 0.1 s. Their last operators ended 1.6 s before a power loss of all nodes, and the guarantee allows 1 s. No report had shown that time.
+  The leader logged a pause of 0.4 s in between, and the check does not allow for the time from a task's last operator to its result. That these explain it is an inference.
+- **21183, `internal_errors`.** A coordinator got SIGKILL 1 s after its start, before any fault. The kernel logged no OOM kill. At that second another campaign was being stopped by a list of process ids, which is the likely sender.
 
 ## Restored checks
 
