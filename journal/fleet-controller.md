@@ -100,6 +100,9 @@ spotline simulate --job-report benchmarks/full-size/hash-chain-profile.json --da
     --trace crash --seed 1008 --autoscale --deadline 4h --timeline 60s   # c88a534, with FleetController and MachineLedger of f36087d
 ```
 
+It has not recurred. On 0.5.0 the command completed 14 of 14 seeds, and at cfceca99 60 of 60 seeds from 2001, in 10,004 to 10,301 s (simulated). The plan was 200, and CPU time ran out.
+At one night in 17, 60 nights without a stall have a probability of 3%. The [cascades on full relays and with one copy](full-size-nights.md) that were fixed in between had a similar symptom, but c88a534 was not run again, so the cause is unproven.
+
 Real processes (measured, `FleetControllerIT`): five workers fell to three in a spike and returned, and two on-demand workers covered a shortage of four and then left.
 Both jobs gave the expected output.
 

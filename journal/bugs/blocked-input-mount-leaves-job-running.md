@@ -5,8 +5,8 @@
 - **Cause:** Only uploads had a watchdog. By reading, a download of side files had not even the idle timeout. And the interrupt of a thread in a `FileChannel` returns only with that thread's system call, so a cancellation could block the worker's loop.
 - **Fix:** `MountCalls` applies the upload's rule to every read of an input or side file and every write to the output: no CPU time, and no reply to a lookup for 20 s. The attempt fails as for an outage of the store,
   so the job is stalled with the file's name and never fails. Interrupts run on threads of their own.
-- **Rejected:** Looking up the inputs of every inactive task, which would end a long command that has read its input already. A timeout while the volume answers, because a read can wait minutes for a tape.
+- **Rejected:** Looking up the inputs of every inactive task, which would end a long command that has read its input already. A short timeout while the volume answers, because a read can wait minutes for a tape.
 - **Result** on real processes: stalled with the file's name after 35 s, for a read and for a named file. Side files were not tried on a real mount.
 - **Cost:** One insertion into a set per read of a directory input; not measured. Blocked threads stay until the mount returns, or until the worker replaces its JVM for them.
-- **Open:** A call that blocks within 10 s before the mount is replaced by `umount -l` sees only lookups that succeed, so it ends at the idle timeout; that of a side file does not end. Both real runs then stayed `running` for their remaining 60 s, and the log of the first shows this cause.
+- **Open:** A call that blocks within 10 s before the mount is replaced by `umount -l` sees only lookups that succeed, so it ends at the idle timeout, or after an hour. Both real runs then stayed `running` for their remaining 60 s, and the log of the first shows this cause.
 - **Tests:** `MountCallsTest`, `SideFileCacheTest.startsAnotherDownloadWhileAnAbandonedOneStaysBlocked` and `CancellationTest`. The first two test new code, and no test covers their use, which needs a FUSE mount.

@@ -20,6 +20,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
@@ -34,6 +35,7 @@ class ControlConnectionTest {
             new ControlTimeouts(Duration.ofMillis(10), Duration.ofSeconds(60));
     private static final ControlTimeouts NO_HEARTBEATS =
             new ControlTimeouts(Duration.ofMinutes(1), Duration.ofMinutes(5));
+    private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
     private static final WorkerMessage REGISTRATION =
             WorkerMessage.newBuilder()
                     .setRegistration(Registration.newBuilder().setPool("a"))
@@ -180,16 +182,41 @@ class ControlConnectionTest {
 
     @Test
     void closesIdleConnectionOnlyAfterTheLongerTimeout() throws Exception {
-        Duration readTimeout = Duration.ofMillis(100);
         long startNanos = System.nanoTime();
+        connectWithShortTimeout(connection -> connection.setIdle(true));
+
+        assertThat(worker.closeCause.get()).containsInstanceOf(SocketTimeoutException.class);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                .isGreaterThan(SHORT_TIMEOUT.multipliedBy(ControlTimeouts.IDLE_FACTOR));
+        assertThat(worker.connection.get().isResponsive()).isFalse();
+    }
+
+    @Test
+    void isUnresponsiveAfterTheReadTimeoutAlthoughItsTimerHasNotRun() throws Exception {
+        CompletableFuture<Boolean> isResponsive = new CompletableFuture<>();
+        connectWithShortTimeout(
+                connection -> {
+                    // This blocks the event loop, as a lack of CPU time does.
+                    new CompletableFuture<>()
+                            .completeOnTimeout(
+                                    "", 2 * SHORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                            .join();
+                    isResponsive.complete(connection.isResponsive());
+                });
+
+        assertThat(isResponsive.get()).isFalse();
+    }
+
+    private void connectWithShortTimeout(Consumer<ControlConnection<WorkerMessage>> action)
+            throws IOException {
         ControlClient.connect(
                 transport,
                 server.getAddress(),
-                new ControlTimeouts(Duration.ofMillis(20), readTimeout),
+                new ControlTimeouts(Duration.ofMillis(20), SHORT_TIMEOUT),
                 new ControlListener<>() {
                     @Override
                     public void onConnected(ControlConnection<WorkerMessage> connection) {
-                        connection.setIdle(true);
+                        action.accept(connection);
                     }
 
                     @Override
@@ -203,42 +230,6 @@ class ControlConnectionTest {
                         worker.onClosed(connection, cause);
                     }
                 });
-
-        assertThat(worker.closeCause.get()).containsInstanceOf(SocketTimeoutException.class);
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-                .isGreaterThan(readTimeout.multipliedBy(ControlTimeouts.IDLE_FACTOR));
-        assertThat(worker.connection.get().isResponsive()).isFalse();
-    }
-
-    @Test
-    void isUnresponsiveAfterTheReadTimeoutAlthoughItsTimerHasNotRun() throws Exception {
-        Duration readTimeout = Duration.ofMillis(100);
-        CompletableFuture<Boolean> isResponsive = new CompletableFuture<>();
-        ControlClient.connect(
-                transport,
-                server.getAddress(),
-                new ControlTimeouts(Duration.ofMillis(20), readTimeout),
-                new ControlListener<>() {
-                    @Override
-                    public void onConnected(ControlConnection<WorkerMessage> connection) {
-                        // This blocks the event loop, as a lack of CPU time does.
-                        new CompletableFuture<>()
-                                .completeOnTimeout(
-                                        "", 2 * readTimeout.toMillis(), TimeUnit.MILLISECONDS)
-                                .join();
-                        isResponsive.complete(connection.isResponsive());
-                    }
-
-                    @Override
-                    public void onMessage(
-                            ControlConnection<WorkerMessage> connection, LeaderMessage message) {}
-
-                    @Override
-                    public void onClosed(
-                            ControlConnection<WorkerMessage> connection, Throwable cause) {}
-                });
-
-        assertThat(isResponsive.get()).isFalse();
     }
 
     @Test

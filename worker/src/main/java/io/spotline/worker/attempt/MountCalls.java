@@ -18,11 +18,8 @@ import org.jspecify.annotations.Nullable;
  * timeouts of their own.
  */
 final class MountCalls {
-    /**
-     * While its volume answers, only the job's timeouts end such a call: a read can wait for a
-     * tape.
-     */
-    static final long UNKNOWN_BYTE_COUNT = Long.MAX_VALUE;
+    /** Allows a call one hour while its volume answers, because a read can wait for a tape. */
+    static final long UNKNOWN_BYTE_COUNT = 360_000_000;
 
     /** Each call has its own identity. */
     final class Call implements AutoCloseable {

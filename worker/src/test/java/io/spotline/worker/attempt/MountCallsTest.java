@@ -14,13 +14,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MountCallsTest {
     @ParameterizedTest
     @CsvSource({
-        "file:///input/a, false, false, true",
-        "file:///input/a, true, false, false",
-        "file:///input/a, false, true, false",
-        "s3://input/a, false, false, false"
+        "file:///input/a, false, false, 30, true",
+        "file:///input/a, true, false, 3000, false",
+        "file:///input/a, true, false, 4000, true",
+        "file:///input/a, false, true, 4000, false",
+        "s3://input/a, false, false, 4000, false"
     })
-    void failsOnlyAPendingCallOnAVolumeThatAnswersNoLookup(
-            String uri, boolean answersLookups, boolean hasReturned, boolean isBlocked)
+    void failsAPendingCallEarlyOnlyIfItsVolumeAnswersNoLookup(
+            String uri, boolean answersLookups, boolean hasReturned, int seconds, boolean isBlocked)
             throws InterruptedException {
         MountCalls calls = new MountCalls(answersLookups ? Runnable::run : _ -> {});
         CompletableFuture<MountCalls.Call> call = new CompletableFuture<>();
@@ -33,7 +34,7 @@ class MountCallsTest {
         }
 
         Optional<IOException> failure =
-                IntStream.range(0, 1000)
+                IntStream.range(0, seconds / 5)
                         .mapToObj(_ -> calls.checkProgress(Duration.ofSeconds(5)))
                         .filter(Objects::nonNull)
                         .findFirst();
