@@ -26,6 +26,16 @@ sys.stdin.read()
 """
 
 
+def start_program(text: str, directory: Path) -> subprocess.Popen[bytes]:
+    return subprocess.Popen(
+        [sys.executable, "-c", text, LAUNCHER, *WORKER_OPTIONS],
+        cwd=directory,
+        env={**os.environ, "PYTHONPATH": str(REPOSITORY / "python/src")},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+
+
 def test_close_leaves_no_process_or_file(tmp_path: Path) -> None:
     cluster = TemporaryCluster(
         LAUNCHER, [*WORKER_OPTIONS, f"--work-directory={tmp_path}"]
@@ -45,19 +55,7 @@ def test_close_leaves_no_process_or_file(tmp_path: Path) -> None:
 def test_signal_leaves_no_process_or_file(
     tmp_path: Path, signal_number: int, has_started: bool
 ) -> None:
-    with subprocess.Popen(
-        [
-            sys.executable,
-            "-c",
-            RESTORE_SIGINT + HOLDING_PROGRAM,
-            LAUNCHER,
-            *WORKER_OPTIONS,
-        ],
-        cwd=tmp_path,
-        env={**os.environ, "PYTHONPATH": str(REPOSITORY / "python/src")},
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-    ) as program:
+    with start_program(RESTORE_SIGINT + HOLDING_PROGRAM, tmp_path) as program:
         assert program.stdout is not None
         if has_started:
             assert program.stdout.readline() == b"started\n"
@@ -73,13 +71,7 @@ def test_forked_child_does_not_keep_the_cluster_of_a_killed_parent(
     tmp_path: Path,
 ) -> None:
     text = HOLDING_PROGRAM.replace("print(", "os.fork() or print(")
-    with subprocess.Popen(
-        [sys.executable, "-c", text, LAUNCHER, *WORKER_OPTIONS],
-        cwd=tmp_path,
-        env={**os.environ, "PYTHONPATH": str(REPOSITORY / "python/src")},
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-    ) as program:
+    with start_program(text, tmp_path) as program:
         assert program.stdout is not None
         assert program.stdout.readline() == b"started\n"
         program.kill()
