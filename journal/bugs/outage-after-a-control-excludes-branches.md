@@ -15,7 +15,9 @@
   Counting any earlier failed child was rejected: a loop that polls with `grep` and then gives up has one too.
 - Cost: An exclusion waits for one more task of its stage. With `--max-failed-branches`, the submission identifies each branch as it does for a cache, and workers probe the job's classes. Neither was measured.
   A damaged sample fails the job if the stage's Java code uses the network.
-- Open: A task is not repeated if it is nondeterministic, or if a checkpoint or finished sinks cover it, because that would break the promise that progress never rolls back. With a cache, that holds for every completed branch.
+- Open: A task is not repeated if it is nondeterministic, or if a checkpoint or finished sinks cover it, because that would break the promise that progress never rolls back. That is the usual case for the last branches: it holds with a cache, and for a branch that only writes files.
+  On a cluster, a function that throws once a flag file exists still excluded the last of three branches under the default policy, and failed the job only with `--policy lineage`.
+  Repeating a covered task whose inputs are at hand would lose no progress, and close most of this. It was not built, because the check `no_rollback` forbids any lease of such a task, and cannot tell a control from a rollback.
   An outage that also leaves none of the other traces, such as one of a native client library, then still excludes the last branches. So does one that fails only some branches, or ends for exactly the control.
   `TaskDefectsTest.failsJobForAnOutageThatLeavesNoTrace` is of the first of those two kinds: its function throws for one branch only, which no observation tells from a damaged sample.
 - Tests: `BranchSchedulingTest.failsJobIfAStageThatHasSucceededFailsAgainInItsControl`, `excludesNoBranchForAnOutageThatEndsWhileOthersArePending`; `BranchesIT.excludesNoBranchForATableThatIsTruncatedBeforeTheLossOfAllWorkers`; `ExternalReadsTest.excludesNoBranchWhoseFunctionUsesAServerOrAChangedFile`; `TaskDefectsTest`

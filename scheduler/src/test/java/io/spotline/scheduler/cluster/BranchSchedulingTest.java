@@ -22,6 +22,7 @@ import io.spotline.protocol.message.TransferOutcome;
 import io.spotline.protocol.message.WorkerEvent;
 import io.spotline.scheduler.PolicyKind;
 import io.spotline.scheduler.cluster.ScriptedCluster.Lease;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The plan is that of {@link BranchGraphs}. */
 class BranchSchedulingTest {
@@ -350,6 +352,32 @@ class BranchSchedulingTest {
         assertThat(cluster.records).noneMatch(MetadataRecord::hasBranchFailed);
         assertThat(cluster.findFailure().orElseThrow().getMessage())
                 .contains("has succeeded before");
+    }
+
+    @Test
+    @ExpectedToFail("No task that a checkpoint or a finished sink covers may run again")
+    void excludesNoBranchForAnOutageIfFinishedSinksCoverItsStageInTheOthers() {
+        cluster.addWorker(1, 1);
+        cluster.jobOptions = JobOptions.newBuilder().setMaxFailedBranchCount(1).build();
+        cluster.graphEditor =
+                graph -> {
+                    BranchGraphs.replaceStages(graph, 3, sourceBytes, getUri);
+                    // Only the branch's sink reads the first stage.
+                    graph.getBranchShapesBuilder(0).getStagesBuilder(1).removeInputs(0);
+                };
+        cluster.submitChain(1, 1, InputKind.INPUT_KIND_NARROW, PolicyKind.LINEAGE);
+        Predicate<Lease> isInStage = lease -> lease.task().getBranch().getTemplateIndex() == 1;
+        Set<Integer> branchIndexes = new HashSet<>();
+
+        runJob(
+                isInStage.and(
+                        lease ->
+                                !branchIndexes.add(lease.task().getBranch().getBranchIndex())
+                                        || isInBranch(lease, 2)),
+                createFailure(FailureKind.FAILURE_KIND_TASK, true),
+                _ -> false);
+
+        assertThat(cluster.records).noneMatch(MetadataRecord::hasBranchFailed);
     }
 
     @Test
