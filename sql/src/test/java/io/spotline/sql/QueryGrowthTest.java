@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ordinary queries take seconds at sizes at which a quadratic plan would take many minutes. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -169,6 +170,19 @@ class QueryGrowthTest extends CheckerFixture {
 
     private long countPlanLines(String query) throws Exception {
         return checker.compileScript(query, Map.of()).explainPlans().lines().count();
+    }
+
+    @Test
+    @ExpectedToFail("The joins that find an unknown comparison have no key.")
+    void joinsTheRowsWithANullOfARowValuedNotInByKeys() throws Exception {
+        checker.createTable("pairs", "SELECT range AS x, nullif(range % 2, 0) AS y FROM range(20)");
+
+        assertThat(
+                        checker.compileScript(
+                                        "SELECT x FROM pairs WHERE (x, y) NOT IN (SELECT x, y FROM pairs)",
+                                        Map.of())
+                                .explainPlans())
+                .doesNotContain("join on IS_NULL(");
     }
 
     @Test
