@@ -60,6 +60,8 @@ SELECT CASE WHEN id IN (SELECT id FROM cohort) THEN 'case' ELSE 'control' END, s
 SELECT id IN (SELECT id FROM cohort), count(*) FILTER (WHERE id IN (SELECT id FROM cohort)) FROM t GROUP BY id IN (SELECT id FROM cohort) HAVING id IN (SELECT id FROM cohort)
 SELECT (SELECT min(id) FROM t u WHERE u.i = t.i) + 1, grouping(p), count(*) FROM t GROUP BY GROUPING SETS (((SELECT min(id) FROM t u WHERE u.i = t.i), p), ((SELECT min(id) FROM t u WHERE u.i = t.i)))
 -- Guards
+SELECT t.id, v.id FROM t LEFT JOIN t v ON v.id = t.i OR v.id > CASE WHEN t.i = 0 THEN 1 ELSE (SELECT max(u.id / t.i) FROM t u) END
+SELECT t.id, v.id FROM t v LEFT JOIN t ON CASE WHEN v.id = t.i THEN true WHEN t.i <> 0 THEN EXISTS (SELECT 1 FROM t u WHERE u.id / t.i > 1) END
 SELECT CASE WHEN i <> 0 THEN (SELECT sum(u.id / t.i) FROM t u WHERE u.i = t.i) END FROM t
 SELECT CASE WHEN i = 0 THEN 0 WHEN p THEN (SELECT max(u.id / u.i) FROM t u WHERE u.id = t.id) ELSE (SELECT 7 / t.i) END FROM t
 SELECT CASE WHEN i = 0 THEN false ELSE EXISTS (SELECT 1 FROM t u WHERE u.id / t.i > 0) END FROM t

@@ -68,10 +68,7 @@ final class Decorrelator {
 
         // A call that may fail must see no other values than those of the rows that need it.
         needsExactDomain = !correlated.isEmpty() && Failures.mayFail(right);
-        Expression guard =
-                needsExactDomain && left.getColumns().containsAll(demand.guard.findColumns())
-                        ? demand.guard
-                        : Literal.TRUE;
+        Expression guard = needsExactDomain ? relaxGuard(demand.guard, left) : Literal.TRUE;
         Plan base = needsExactDomain ? demand.rows : demand.base;
         // Each join of a chain would otherwise multiply the size of the plan.
         boolean sharesLeft =
@@ -88,6 +85,30 @@ final class Decorrelator {
                                 ? Sharing.sharePlan(left)
                                 : Sharing.shareIfOrderSensitive(left);
         domainSource = (hasBase ? base : this.left).addFilter(List.of(guard));
+    }
+
+    /**
+     * Returns a condition on the columns of {@code left} that is true wherever {@code guard} is. It
+     * omits the rejecting branches of a CASE that use other columns, and later ones that may fail.
+     */
+    private static Expression relaxGuard(Expression guard, Plan left) {
+        Expression relaxed = guard;
+        if (guard.hasOperator(Operator.CASE)) {
+            List<Expression> operands = guard.operands();
+            List<Expression> keptOperands = new ArrayList<>();
+            for (int index = 0; index < operands.size() - 1; index += 2) {
+                Expression condition = operands.get(index);
+                boolean followsOmission = keptOperands.size() < index;
+                if (!operands.get(index + 1).equals(Literal.FALSE)
+                        || (left.getColumns().containsAll(condition.findColumns())
+                                && !(followsOmission && Failures.mayFail(condition)))) {
+                    keptOperands.addAll(operands.subList(index, index + 2));
+                }
+            }
+            keptOperands.add(operands.getLast());
+            relaxed = Operation.createCase(keptOperands.toArray(Expression[]::new));
+        }
+        return left.getColumns().containsAll(relaxed.findColumns()) ? relaxed : Literal.TRUE;
     }
 
     static Plan joinLateral(JoinKind kind, Plan left, Plan right, Expression condition) {
