@@ -23,6 +23,9 @@ These runs on 0.5.0 (d591aa92) fail `output_bytes`. A seed does not fix the timi
 | | 24003 | A published gzip file failed its CRC. |
 | None | 24003 | One earlier run passed. It ended 7 jobs, and none of its attempts to signal a command or to damage an entry found a target. |
 
+With the fixes, all nine runs passed: 24003 and 24007 on cfceca99, with short output paths, and 24010 to 24016 on 3283d476. The last of them was confined to two cores.
+`bin/test` runs none, because a run under load takes about twice as long as one of its seeds.
+
 What did not work:
 
 - **A shared table hid the first bug.** The small samples had loaded it on every worker before the large one was divided. Program 0 now reads the table in each branch.
@@ -53,6 +56,8 @@ the damage that follows some power losses stands for that.
   The leader logged a pause of 0.4 s in between, and the check does not allow for the time from a task's last operator to its result. That these explain it is an inference.
 - **21183, `internal_errors`.** A coordinator got SIGKILL 1 s after its start, before any fault. The kernel logged no OOM kill. At that second another campaign was being stopped by a list of process ids, which is the likely sender.
 
+On 0.5.0, seeds 21100, 21106 and 21107 failed, because a coordinator with a damaged file exited, in two of them for good. 21102 passed.
+
 ## Restored checks
 
 | Check | Excused before | Excused now |
@@ -69,3 +74,17 @@ These stay:
 - `no_rollback` excuses the stages that feed a damaged output. Their checkpoints are released in memory before that is logged, and the job's end can supersede the record.
 - `output_damage` changes the ETag, because a job's own S3 part [rests on the store's durability](bugs/damage-behind-unchanged-etag.md#the-exception-a-jobs-own-s3-parts).
 - `checkpoint_reads` omits dependency records and access points, which belong to no checkpoint.
+
+Seeds 5, 7, 23000, 23001, 23005 and 23009 pass the narrower checks.
+
+## Mutants
+
+All 28 ran on 3283d476, in 20 minutes of up to five at a time. Their own checks detected 26. The other two no longer broke their promises, and their replacements were detected:
+
+| Mutant | Why it was not detected | Replacement |
+| --- | --- | --- |
+| `commit_protocol` | It removed the waits for a sequence number, which four other checks noticed. But a publication also awaits a flush. More delays of the decision log did not help. | No flush is awaited, and the fault `decision_delay` delays each entry. Seed 1. |
+| `counters` | It changed `SideOutputs.sumParts`, but a stage sums its tasks' counters itself. | That sum takes the maximum. Seed 15002. |
+
+**Open:** seed 15004 with `--faults coordinator_pause` once failed `failover`, on the mutant of `sumParts`. All coordinators were paused for 1.7 s. Just after they had resumed and the stage had completed,
+a task that had finished before the pause ran again on another worker. No worker was lost, and the output was right. The cause is unknown.

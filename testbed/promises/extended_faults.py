@@ -16,6 +16,7 @@ from promises import network
 from promises.clients import wait_until
 from promises.faults import (
     CHECKPOINTS,
+    DECISIONS,
     PARTS,
     PRODUCT_OBJECTS,
     ResourceBusyError,
@@ -43,6 +44,7 @@ PART_FILE = re.compile(r"/_parts/[0-9a-f]{16}/(?P<output_name>[^/]+)/[0-9a-f]{16
 # See side_files/.
 COMMAND_NAMES = ("awk", "awk", "python")
 COMMAND_SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGTERM, signal.SIGUSR1)
+DECISION_DELAY_MILLIS = 1500
 UPLOAD_TIMEOUT_SECONDS = 12
 TRIGGER_TIMEOUT_SECONDS = 4
 TASK_START_TIMEOUT_SECONDS = 40
@@ -206,6 +208,16 @@ class ExtendedFaults(PowerFaults):
             self.record_fault("upload_delay", [])
             self.store.add_rule("PUT", PARTS, "HOLD_BEFORE", 0, ALL_REQUESTS)
             self.sleep_randomly(22, 26)
+            self.clear_store_faults()
+
+    def inject_decision_delay(self) -> None:
+        """Delay each write to the decision log, so that any step that omits its wait precedes it."""
+        with self.reserve_resources(self.store_node):
+            self.record_fault("decision_delay", [])
+            self.store.add_rule(
+                "PUT", DECISIONS, "DELAY", 0, ALL_REQUESTS, DECISION_DELAY_MILLIS
+            )
+            self.sleep_randomly(8, 12)
             self.clear_store_faults()
 
     def inject_multiple_empty_disks(self) -> None:

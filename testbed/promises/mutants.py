@@ -49,9 +49,9 @@ MUTANTS = {
         RETENTION_SEEDS,
     ),
     "counters": Mutant(
-        "SideOutputs",
-        "counters.merge(name, value, Long::sum)",
-        "counters.merge(name, value, Long::max)",
+        "StageSideOutput",
+        "counters.merge(name, sign * value, Long::sum)",
+        "counters.merge(name, sign * value, Long::max)",
         "coordinator_pause",
         RETENTION_SEEDS,
     ),
@@ -90,9 +90,9 @@ MUTANTS = {
     ),
     "commit_protocol": Mutant(
         "DecisionWriter",
-        "return loggedSequence;",
-        "return Long.MAX_VALUE;",
-        "store_errors",
+        "return nextFlush.copy();",
+        "return CompletableFuture.completedFuture(true);",
+        "decision_delay",
     ),
     "output_reservation": Mutant(
         "MetadataState",

@@ -55,9 +55,7 @@ class PowerLossTest {
         createGroupWithPurgedLog(1);
         assertThat(damage.damageDisk(group.getDataDirectory(0))).isNotEmpty();
 
-        startMembers();
-
-        assertThat(group.listJobIds()).isEqualTo(jobIds);
+        checkJobsAfterRestart();
     }
 
     @ParameterizedTest
@@ -87,9 +85,7 @@ class PowerLossTest {
         content[1] ^= 16;
         Files.write(identityFile, content);
 
-        startMembers();
-
-        assertThat(group.listJobIds()).isEqualTo(jobIds);
+        checkJobsAfterRestart();
     }
 
     @ParameterizedTest
@@ -100,9 +96,7 @@ class PowerLossTest {
             LocalFiles.deleteTree(DiskDamage.findFiles(group.getDataDirectory(0), name).getFirst());
         }
 
-        startMembers();
-
-        assertThat(group.listJobIds()).isEqualTo(jobIds);
+        checkJobsAfterRestart();
     }
 
     @Test
@@ -179,6 +173,11 @@ class PowerLossTest {
             commitEntries(2 * TestGroup.SNAPSHOT_INTERVAL);
             IntStream.range(0, memberCount).forEach(group::stopMember);
         }
+    }
+
+    private void checkJobsAfterRestart() throws Exception {
+        startMembers();
+        assertThat(group.listJobIds()).isEqualTo(jobIds);
     }
 
     private void startMembers() throws Exception {
