@@ -10,6 +10,7 @@ import com.google.gson.JsonParser;
 import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.Failure;
 import io.spotline.protocol.message.JobReport;
+import io.spotline.protocol.message.PublicationState;
 import io.spotline.protocol.message.SubmitRequest;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.object.LocalFiles;
@@ -419,6 +420,9 @@ class BackupRestoreTest extends SingleMemberFixture {
                     "the job stalls",
                     () -> group.getJob(jobId).getStallReason().contains("cannot publish"));
         }
+        waitUntil(
+                "the denial is logged",
+                () -> readLoggedStates(jobId).contains(PublicationState.PUBLICATION_STATE_DENIED));
         createBackup();
         group.store.lookupListener = _ -> {};
         assertThat(group.waitForJobEnd(jobId).getState()).isEqualTo("completed");

@@ -7,16 +7,10 @@ import static io.spotline.protocol.message.PublicationState.PUBLICATION_STATE_ST
 import static io.spotline.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spotline.coordinator.metadata.DecisionLog;
-import io.spotline.coordinator.metadata.StoreLayout;
-import io.spotline.protocol.Identifiers;
 import io.spotline.protocol.message.MetadataRecord;
 import io.spotline.protocol.message.PublicationState;
-import io.spotline.protocol.message.StateRecord;
-import io.spotline.storage.ObjectStores;
 import io.spotline.storage.manifest.OutputLayout;
 import io.spotline.storage.object.LocalFiles;
-import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageException;
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreAccessDeniedException;
@@ -144,22 +138,5 @@ class RefusedPublicationTest extends SingleMemberFixture {
             throws IOException {
         return uri.endsWith("/" + outputName + "/" + OutputLayout.MANIFEST_NAME)
                 && readLoggedRecords(jobId).stream().anyMatch(MetadataRecord::hasCommitDecided);
-    }
-
-    private List<PublicationState> readLoggedStates(String jobId) throws IOException {
-        return readLoggedRecords(jobId).stream()
-                .filter(MetadataRecord::hasPublicationState)
-                .map(MetadataRecord::getPublicationState)
-                .toList();
-    }
-
-    private List<MetadataRecord> readLoggedRecords(String jobId) throws IOException {
-        try (ObjectStore store = ObjectStores.createDefault()) {
-            DecisionLog log = new DecisionLog(store, new StoreLayout(group.getStoreUri()));
-            return log.replayEntries(log.readLastEntry(0)).getRecordsList().stream()
-                    .map(StateRecord::getRecord)
-                    .filter(record -> record.getJobId() == Identifiers.parseId(jobId))
-                    .toList();
-        }
     }
 }
