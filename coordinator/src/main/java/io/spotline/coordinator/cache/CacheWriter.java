@@ -118,6 +118,9 @@ public final class CacheWriter {
                 if (!isOutage.getAsBoolean() && ++failureCount == MAX_FAILURE_COUNT) {
                     throw e;
                 }
+            } catch (RuntimeException e) {
+                // It would end the tenure of every leader that repeats this save.
+                throw new IOException(e);
             }
             Thread.sleep(delay);
         }

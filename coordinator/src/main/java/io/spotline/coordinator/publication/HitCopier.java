@@ -54,7 +54,7 @@ final class HitCopier {
                 () -> {
                     try {
                         copyFiles(submission, branchIndexes, run);
-                    } catch (IOException e) {
+                    } catch (IOException | RuntimeException e) {
                         LOG.info(
                                 "job {} copies the files of its hits at its commit: {}",
                                 Identifiers.formatId(run.jobId),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spotline.storage.object.StoreUnavailableException;
+import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,20 @@ class CacheWriterTest {
         CacheWriter.repeatDuringOutage(this::saveEntry, () -> true, Duration.ZERO);
 
         assertThat(attemptCount).isEqualTo(FAILURE_COUNT + 1);
+    }
+
+    @Test
+    void omitsABranchWhoseSaveThrowsAnUncheckedException() {
+        assertThatThrownBy(
+                        () ->
+                                CacheWriter.repeatDuringOutage(
+                                        () -> {
+                                            throw new IllegalStateException("defect");
+                                        },
+                                        () -> true,
+                                        Duration.ZERO))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("defect");
     }
 
     @Test
