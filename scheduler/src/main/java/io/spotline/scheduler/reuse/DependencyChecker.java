@@ -3,6 +3,7 @@ package io.spotline.scheduler.reuse;
 import io.spotline.plan.Resumptions;
 import io.spotline.protocol.message.DependencyChanges;
 import io.spotline.protocol.message.MetadataRecord;
+import io.spotline.protocol.message.Stage;
 import io.spotline.scheduler.model.DependencyGroup;
 import io.spotline.scheduler.model.ExpectedWorkers;
 import io.spotline.scheduler.model.Fleet;
@@ -107,7 +108,7 @@ final class DependencyChecker {
                 .findNextRound()
                 .ifPresent(
                         round -> {
-                            if (round == 0 || canGather(job, round - 1)) {
+                            if (hasGatheredData(job, round)) {
                                 advanceCheck(
                                         job,
                                         Resumptions.encodeRound(round),
@@ -123,6 +124,14 @@ final class DependencyChecker {
                                         job,
                                         scatterIndex,
                                         () -> createCheck(job, scatterIndex, groups, Map.of())));
+    }
+
+    /** A stage can gather an earlier scatter than the last one from which it derives. */
+    private static boolean hasGatheredData(JobRun job, int round) {
+        return job.reuse.listLayouts(round).keySet().stream()
+                .map(index -> job.stages.get(index).plan)
+                .filter(Stage::hasGather)
+                .allMatch(plan -> canGather(job, plan.getGather().getScatterIndex()));
     }
 
     private static boolean canGather(JobRun job, int scatterIndex) {
