@@ -1,5 +1,7 @@
 package io.spotline.execution.sidefile;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,15 +37,34 @@ public final class PrivateCopies {
         }
         try {
             Path copy = Files.createTempFile(workingDirectory.resolveSibling(""), "side", null);
-            Files.copy(
-                    link,
-                    copy,
-                    StandardCopyOption.COPY_ATTRIBUTES,
-                    StandardCopyOption.REPLACE_EXISTING);
+            copyFile(link, copy);
             watchesByPath.put(workingDirectory.relativize(link), WriteWatch.watchFile(copy));
             Files.move(copy, link, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException exception) {
             failure = exception;
+        }
+    }
+
+    /**
+     * Each process that this JVM starts holds its descriptors for a moment. One that is open for
+     * writing {@code target} would make its execution fail with ETXTBSY, so cp writes it.
+     */
+    private static void copyFile(Path source, Path target) throws IOException {
+        ProcessBuilder builder =
+                new ProcessBuilder(
+                                "cp",
+                                "--preserve=mode,timestamps",
+                                source.toString(),
+                                target.toString())
+                        .redirectErrorStream(true);
+        builder.environment().put("LC_ALL", "C");
+        Process process = builder.start();
+        String errorText = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+        int status = process.onExit().join().exitValue();
+        if (status != 0) {
+            throw new IOException(
+                    "the copy of side file %s failed with status %d: %s"
+                            .formatted(source, status, errorText));
         }
     }
 

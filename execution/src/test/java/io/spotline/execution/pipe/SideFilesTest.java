@@ -13,6 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,6 +139,37 @@ class SideFilesTest {
 
         assertThat(runBatches(command)).containsOnly("500 946684800 chr2/index");
         assertThat(runBatches(command.withoutTracing())).containsOnly("500 946684800 chr2/index");
+    }
+
+    /** A process that the JVM starts inherits its descriptors, and a writer causes ETXTBSY. */
+    @Test
+    void executesASideFileAfterChmodWhileOtherProcessesStart() throws Exception {
+        for (int index = 0; index < 30; index++) {
+            Files.writeString(
+                    reference.resolve("tool" + index), "#!/bin/sh\nexit\n" + "#".repeat(1 << 20));
+        }
+        AtomicBoolean isDone = new AtomicBoolean();
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (int index = 0; index < 4; index++) {
+                Future<?> _ =
+                        executor.submit(
+                                () -> {
+                                    while (!isDone.get()) {
+                                        new ProcessBuilder("true").start().waitFor();
+                                    }
+                                    return null;
+                                });
+            }
+            try {
+                Command command =
+                        createScript(
+                                "perl -e 'for (<ref/tool*>) { fork ? wait : do { chmod(0700, $_); exec($_) or print \"$!\\n\"; exit } }'; echo done");
+
+                assertThat(runBatches(command)).containsOnly("done");
+            } finally {
+                isDone.set(true);
+            }
+        }
     }
 
     @Test
