@@ -591,6 +591,34 @@ CLIENT_DEPENDENT_MODULES = {
         def get_depth(): return 2
         def evaluate(): return get_depth()
         """,
+    "writers": """
+        import shutil
+        scaling.save_options("logs/options.txt")
+        shutil.copy("panel.txt", "logs")
+        def evaluate(): return scaling.FACTOR, shutil.__name__
+        """,
+    "changed_decorator_option": """
+        CONFIG = {"factor": 1}
+        CONFIG["factor"] = int(os.environ.get("FACTOR", 1))
+        @scaling.multiply(CONFIG["factor"])
+        def evaluate(): return 2
+        """,
+    "volatile_wrappers": """
+        import threading
+        CONFIG = {"attempts": 3}
+        TIMEOUT_SECONDS = 5 * 60
+        LOGGER = logging.getLogger(__name__)
+        @scaling.record_time(CONFIG["attempts"], TIMEOUT_SECONDS, LOGGER, threading.Lock())
+        def get_depth(): return 2
+        get_depth()
+        @scaling.CompiledFunction
+        def get_width(width=int("3")): return width
+        def evaluate(): return get_depth(), get_width()
+        """,
+    "computed_environment_names": """
+        os.environ.update({gene: "on" for gene in open("panel.txt").read().split()})
+        def evaluate(): return os.environ.get("BRCA1"), os.getenv("TP53")
+        """,
     "enums": """
         class Limit(enum.IntEnum):
             DEPTH = int(os.environ.get("FACTOR", 1))
@@ -616,7 +644,7 @@ CLIENT_DEPENDENT_MODULES = {
 }
 
 LIBRARY = """
-import functools, types
+import functools, time, types, uuid
 FACTOR = 1
 OPTIONS = {"depth": 1}
 RULES = {}
@@ -635,12 +663,27 @@ def _rebuild_bounds():
     _bounds = _offset, _offset + 1
 def register_rule(name, rule): _registry[name] = rule
 def set_opaque_value(value): next(iter(_opaque_state))[0] = value
+def load_dictionary(path): set_opaque_value(open(path).read())
+def save_options(path): open(path, "w").close()
 def get_options(): return OPTIONS
 def get_label(): return "library"
 @functools.cache
 def load_table(): return {"A": 1}
 def multiply(factor):
     return lambda function: functools.wraps(function)(lambda: factor * function())
+def record_time(*options):
+    def decorate(function):
+        @functools.wraps(function)
+        def call():
+            call.start_time = time.time()
+            return function()
+        return call
+    return decorate
+class CompiledFunction:
+    def __init__(self, function):
+        functools.update_wrapper(self, function)
+        self.uuid = uuid.uuid4().hex
+    def __call__(self): return self.__wrapped__()
 def describe_state(options=OPTIONS, rules=RULES):
     return FACTOR, options, rules, PROFILE, _offset, _bounds, Model.height, get_label(), [
         rule() for rule in _registry.values()
@@ -833,6 +876,83 @@ def test_library_state_that_cannot_be_sent_fails_the_job(
         scaling.FACTOR = sqlite3.connect(":memory:")
         expect_failure(scaling.describe_state, "value of scaling.FACTOR", **LIBRARIES)
         """)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "scaling.load_dictionary('panel.txt')",
+        "from scaling import load_dictionary\nload_dictionary('panel.txt')",
+        "def configure(): scaling.load_dictionary('panel.txt')\nconfigure()",
+        "scaling.set_opaque_value(\n    open('panel.txt').read()\n)",
+        "get_table('genes').update(panel=open('panel.txt').read())",
+        "with open('panel.txt') as file:\n    scaling.set_opaque_value(file.read())",
+        pytest.param(
+            "def configure():\n    text = open('panel.txt').read()\n"
+            "    scaling.set_opaque_value(text)\nconfigure()",
+            marks=pytest.mark.xfail(strict=True, reason="it fails before the call"),
+        ),
+    ],
+    ids=[
+        "procedure",
+        "alias",
+        "nested",
+        "multiline",
+        "cached_result",
+        "block",
+        "before_call",
+    ],
+)
+def test_statement_whose_effect_is_not_sent_is_not_skipped(
+    library_program: Program, statement: str
+) -> None:
+    library_program.write_file(
+        "settings.py",
+        "import functools, scaling\n"
+        "@functools.cache\n"
+        "def get_table(name): return {}\n"
+        "def evaluate(): return scaling._opaque_state, get_table('genes')\n"
+        + statement,
+    )
+    library_program.run_script(
+        "import settings\nexpect_failure(settings.evaluate, 'panel.txt', **LIBRARIES)"
+    )
+
+
+def test_worker_needs_no_plotting_backend_or_client_session(
+    library_program: Program,
+) -> None:
+    library_program.write_file("client/site-packages/charts.py", "plot = print")
+    library_program.write_file(
+        "site-packages/boto3.py",
+        """
+        DEFAULT_SESSION = None
+        def setup_default_session(session):
+            global DEFAULT_SESSION
+            DEFAULT_SESSION = session
+        def create_client(): return (DEFAULT_SESSION or object()) and "client"
+        """,
+    )
+    library_program.run_script("""
+        import boto3, pandas, sqlite3
+        sys.path.append(os.path.abspath("client/site-packages"))
+        pandas.set_option("plotting.backend", "charts")
+        boto3.setup_default_session(sqlite3.connect(":memory:"))
+        compare_results(lambda: (pandas.get_option("plotting.backend"), boto3.create_client()), **LIBRARIES)
+        """)
+
+
+@pytest.mark.xfail(strict=True, reason="a wrapper with a computed option is copied")
+def test_wrapper_with_a_computed_option_keeps_the_identity(
+    library_program: Program,
+) -> None:
+    library_program.write_file(
+        "settings.py",
+        "import scaling\n@scaling.record_time(int('3'))\ndef evaluate(): return 2",
+    )
+    source = "import settings\nsettings.evaluate()\nprint_identity(settings.evaluate)"
+
+    assert library_program.run_script(source) == library_program.run_script(source)
 
 
 @pytest.mark.xfail(strict=True, reason="the client cannot tell which state a call sets")

@@ -3,6 +3,7 @@
 import ast
 import collections
 import enum
+import sys
 import types
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -13,6 +14,8 @@ from spotline._program.variables import Variable, find_definition
 from spotline._source_writes import convert_path
 
 _Definition = ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef
+# Their objects, such as loggers and locks, affect no result.
+_INERT_LIBRARIES = ("logging", "threading", "_thread")
 
 
 def _has_node(tree: ast.AST, kinds: types.UnionType | type) -> bool:
@@ -39,10 +42,23 @@ class ModuleDefinitions:
         for name, statements in self._statements_by_name.items():
             variable = Variable(self._namespace["__name__"], (name,))
             value = self._namespace.get(name)
-            if find_definition(value) == variable and any(
-                self._is_dependent(statement, value) for statement in statements
+            if (
+                find_definition(value) == variable
+                and not self._is_library_object(value)
+                and any(
+                    self._is_dependent(statement, value) for statement in statements
+                )
             ):
                 yield variable
+
+    def _is_library_object(self, value: Any) -> bool:
+        """A worker compares no such wrapper, and the pickle of numba's has a random id."""
+        module_name = type(value).__module__
+        return not (
+            isinstance(value, type)
+            or self._is_own(module_name)
+            or get_library_name(module_name) in sys.stdlib_module_names
+        )
 
     def _is_dependent(self, statement: ast.stmt, value: Any) -> bool:
         if not isinstance(statement, _Definition) or isinstance(value, enum.EnumType):
@@ -83,12 +99,16 @@ class ModuleDefinitions:
         """Trusts the calls of the decorator's library, which create its options."""
         match node:
             case ast.Call(func=function):
-                return (
-                    get_library_name(self._get_root_module_name(function))
-                    == library_name
+                return get_library_name(self._get_root_module_name(function)) in (
+                    library_name,
+                    *_INERT_LIBRARIES,
                 )
-            case ast.Subscript():
-                return False
+            case ast.Subscript(value=base):
+                return (
+                    isinstance(base, ast.Name)
+                    and base.id in self._statements_by_name
+                    and self._has_literal_value(base.id)
+                )
             case ast.Attribute():
                 return not self._is_own(self._get_root_module_name(node))
             case ast.Name(id=name):
@@ -96,12 +116,26 @@ class ModuleDefinitions:
                 return (
                     callable(value)
                     or isinstance(value, types.ModuleType)
-                    or all(
-                        isinstance(statement, ast.Assign | ast.AnnAssign)
-                        and isinstance(statement.value, ast.Constant)
-                        for statement in self._statements_by_name.get(name, ())
-                    )
+                    or get_module_name(value) in _INERT_LIBRARIES
+                    or self._has_literal_value(name)
                 )
+        return True
+
+    def _has_literal_value(self, name: str) -> bool:
+        """Returns whether literals and arithmetic alone have computed the variable."""
+        for statement in self._statements_by_name.get(name, ()):
+            if not (
+                isinstance(statement, ast.Assign | ast.AnnAssign) and statement.value
+            ):
+                return False
+            if _has_node(statement.value, ast.Name):
+                return False
+            # Another statement can have changed a container, or replaced a placeholder with one.
+            value = self._namespace.get(name)
+            if not isinstance(value, str | bytes | int | float | None) and (
+                ast.unparse(statement.value) != repr(value)
+            ):
+                return False
         return True
 
     def _get_root_module_name(self, node: ast.expr) -> str:

@@ -27,6 +27,7 @@ _PROCESS_LIBRARIES = {
     *(
         "asyncio",
         "atexit",
+        "boto3",
         "faulthandler",
         "importlib",
         "logging",
@@ -49,6 +50,7 @@ _PROCESS_LIBRARIES = {
 _SETTER_NAME = re.compile(
     "_*(set|config|register|add_|update|use|enable|disable|override).*"
 )
+_WRITER_NAME = re.compile("(dump|save|write|export|to_).*")
 # A list such as `nltk.data.path` starts with the directories of its machine.
 _SEARCH_PATH_NAME = re.compile(r"(?i).*[._]paths?_*")
 _MAX_CALL_DEPTH = 3
@@ -64,8 +66,9 @@ class LibraryChanges:
         self.variables: dict[Variable, bool] = {}
         self.setting_keys: set[tuple[str, str]] = set()
         self.environment_names: set[str] = set()
-        # By the program's module, its calls of a library's setter whose state is unknown.
-        self.opaque_calls: dict[str, list[Call]] = {}
+        self.has_computed_environment_name = False
+        # By the program's module, the calls that can set an unknown state, with their libraries.
+        self.opaque_calls: dict[str, list[tuple[Call, str | None]]] = {}
         self._setting_keys_by_id = {
             id(setter): key
             for key in SETTINGS
@@ -79,10 +82,18 @@ class LibraryChanges:
         for path, _ in writes.targets:
             if variable := self._find_target(path, namespace, writes):
                 self.variables[variable] = True
+        self.has_computed_environment_name |= any(
+            self._resolve_path(path, namespace, writes)[0] is os.environ
+            for path in writes.computed_key_paths
+        )
+        opaque_calls = self.opaque_calls.setdefault(module_name, [])
         for call in writes.calls:
             function, _ = self._resolve_path(call.path, namespace, writes)
             if key := self._setting_keys_by_id.get(id(function)):
                 self.setting_keys.add(key)
+            elif type(function) is functools._lru_cache_wrapper:
+                if call.has_unknown_target:
+                    opaque_calls.append((call, None))
             elif self._is_library_function(function):
                 is_setter = bool(_SETTER_NAME.fullmatch(str(call.path[-1])))
                 if not (is_setter or call.is_procedure):
@@ -92,8 +103,16 @@ class LibraryChanges:
                     self.variables[variable] = is_required or self.variables.get(
                         variable, False
                     )
-                if is_setter and not variables:
-                    self.opaque_calls.setdefault(module_name, []).append(call)
+                library_name = get_library_name(function.__module__)
+                if not variables and is_setter:
+                    opaque_calls.append((writes.extend_to_block(call), library_name))
+                # Writers of files and the standard library's other procedures keep no state.
+                elif not (
+                    variables
+                    or library_name in sys.stdlib_module_names
+                    or _WRITER_NAME.fullmatch(str(call.path[-1]))
+                ):
+                    opaque_calls.append((call, library_name))
 
     def _is_library(self, module_name: object) -> bool:
         return (

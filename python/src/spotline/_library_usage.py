@@ -84,10 +84,21 @@ class LibraryUsage:
 
     def list_required_lines(self, module_name: str) -> list[int]:
         """Returns those that set a state of a used library which cannot be sent."""
+        calls = self._changes.opaque_calls.get(module_name)
+        if not calls:
+            return []
+        # A function can use the library under another name than the call does.
+        library_names = {
+            get_library_name(get_module_name(value))
+            for name in (module_name, *self._modules.scripts)
+            for variable_name, value in list(get_namespace(sys.modules[name]).items())
+            if variable_name in self._function_names
+        }
         return [
-            call.line_number
-            for call in self._changes.opaque_calls.get(module_name, ())
-            if call.path[0] in self._function_names
+            line_number
+            for call, library_name in calls
+            if call.path[0] in self._function_names or library_name in library_names
+            for line_number in call.line_numbers
         ]
 
     def get_environment(self) -> dict[str, str]:
@@ -98,12 +109,19 @@ class LibraryUsage:
         # Only Linux has this file.
         with contextlib.suppress(OSError):
             initial_entries = Path("/proc/self/environ").read_bytes().split(b"\0")
+        changed_names = {
+            name
+            for name, value in os.environ.items()
+            if os.fsencode(f"{name}={value}") not in initial_entries
+        }
+        # All values seem changed without that file, or after setproctitle has overwritten it.
+        has_initial_values = len(changed_names) < len(os.environ)
+        if not (self._changes.has_computed_environment_name and has_initial_values):
+            changed_names &= self._changes.environment_names
         return {
             name: os.environ[name]
-            for name in sorted(self._changes.environment_names & self._function_names)
-            if name in os.environ
-            and not name.endswith("PATH")
-            and os.fsencode(f"{name}={os.environ[name]}") not in initial_entries
+            for name in sorted(changed_names & self._function_names)
+            if not name.endswith("PATH")
         }
 
 

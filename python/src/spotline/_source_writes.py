@@ -21,9 +21,12 @@ _MUTATING_METHOD_NAMES = {
 @dataclasses.dataclass(frozen=True)
 class Call:
     path: Path
-    line_number: int
+    # Those of its statement.
+    line_numbers: range
     # It has arguments, and its result is unused.
     is_procedure: bool
+    # Its statement writes to an object that has no path, as in `get_table("a")["k"] = 1`.
+    has_unknown_target: bool
 
 
 @dataclasses.dataclass
@@ -31,8 +34,23 @@ class SourceWrites:
     # Each target, and the names in its statement.
     targets: list[tuple[Path, set[str]]] = dataclasses.field(default_factory=list)
     calls: list[Call] = dataclasses.field(default_factory=list)
+    # The containers that get an item whose key is no constant.
+    computed_key_paths: list[Path] = dataclasses.field(default_factory=list)
+    # The lines of each top-level `with`, `for` or `if` statement.
+    blocks: list[range] = dataclasses.field(default_factory=list)
     # The dotted name that an import statement of any scope binds to each name.
     imports: dict[str, str] = dataclasses.field(default_factory=dict)
+
+    def extend_to_block(self, call: Call) -> Call:
+        """Returns `call` with the lines of its block, whose failure can prevent it."""
+        for block in self.blocks:
+            if call.line_numbers[0] in block:
+                return dataclasses.replace(call, line_numbers=block)
+        return call
+
+
+def _get_line_numbers(statement: ast.stmt) -> range:
+    return range(statement.lineno, (statement.end_lineno or statement.lineno) + 1)
 
 
 def convert_path(node: ast.expr) -> Path:
@@ -76,6 +94,17 @@ def _list_targets(node: ast.AST, global_names: set[str]) -> Iterator[Path]:
             yield from (_extend_path(path, (key,)) for key in _list_keys(name, node))
 
 
+def _find_computed_key_container(node: ast.AST) -> ast.expr | None:
+    match node:
+        case ast.Subscript(ctx=ast.Store(), value=base, slice=key):
+            return None if isinstance(key, ast.Constant) else base
+        case ast.Call(
+            func=ast.Attribute(value=base, attr="update" | "setdefault" as name)
+        ):
+            return None if any(_list_keys(name, node)) else base
+    return None
+
+
 def _list_keys(method_name: str, call: ast.Call) -> Iterator[str]:
     keys: list[ast.expr | None] = []
     match method_name, call.args:
@@ -101,6 +130,12 @@ def find_writes(source: str | bytes) -> SourceWrites:
     }
     for node in nodes:
         match node:
+            case ast.Module(body=statements):
+                writes.blocks = [
+                    _get_line_numbers(statement)
+                    for statement in statements
+                    if isinstance(statement, ast.With | ast.For | ast.If)
+                ]
             case ast.Import(names=aliases):
                 for alias in aliases:
                     package_name = alias.name.partition(".")[0]
@@ -145,16 +180,19 @@ def _add_statement(
 ) -> None:
     nodes = list(ast.walk(statement))
     names = {node.id for node in nodes if isinstance(node, ast.Name)}
+    paths = [path for node in nodes for path in _list_targets(node, global_names)]
+    writes.targets += [(path, names) for path in paths if path]
     for node in nodes:
-        writes.targets += [
-            (path, names) for path in _list_targets(node, global_names) if path
-        ]
+        container = _find_computed_key_container(node)
+        if container and (path := convert_path(container)):
+            writes.computed_key_paths.append(path)
         if isinstance(node, ast.Call) and (path := convert_path(node.func)):
             is_procedure = isinstance(statement, ast.Expr) and statement.value is node
             writes.calls.append(
                 Call(
                     path,
-                    statement.lineno,
+                    _get_line_numbers(statement),
                     is_procedure and bool(node.args or node.keywords),
+                    has_unknown_target=not all(paths),
                 )
             )

@@ -16,6 +16,7 @@ import importlib.machinery
 import io
 import os
 import sys
+import traceback
 import types
 from collections.abc import Iterator
 from pathlib import Path
@@ -184,14 +185,15 @@ class _Program:
         It can need a library, a file or an environment variable that only the client has.
         `load_function` later assigns what else it has changed. Returns False if it cannot.
         """
-        _, error, traceback = sys.exc_info()
+        _, error, error_traceback = sys.exc_info()
         frame = sys._getframe(1)
         module_name = frame.f_globals["__name__"]
-        line_numbers = self.manifest["required_line_numbers"].get(module_name, [])
-        if (
-            traceback
-            and traceback.tb_lineno in line_numbers
-            and not isinstance(error, UnavailableValueError)
+        # A statement without names exists only for the effects of the functions that it calls.
+        entries = list(traceback.walk_tb(error_traceback))[: 1 if names else None]
+        line_numbers = self.manifest["required_line_numbers"]
+        if not isinstance(error, UnavailableValueError) and any(
+            line_number in line_numbers.get(caller.f_globals.get("__name__", ""), ())
+            for caller, line_number in entries
         ):
             return False
         for name in names:

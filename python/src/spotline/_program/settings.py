@@ -58,7 +58,11 @@ def _get_pandas_options(_: object) -> dict[str, Any]:
 
 def _set_pandas_options(pandas: Any, values: dict[str, Any]) -> None:
     for name, value in values.items():
-        pandas.set_option(name, value)
+        if name == "plotting.backend":
+            # `set_option` would import the backend, which a worker needs only for a plot.
+            pandas._config.config._global_config["plotting"]["backend"] = value
+        else:
+            pandas.set_option(name, value)
 
 
 def _get_dialects(_: object) -> dict[str, dict[str, Any]]:
