@@ -100,3 +100,11 @@ SELECT sum((SELECT max(g / a) FROM generate_series(1, 6) g)) FILTER (WHERE a <> 
 SELECT a <> 0 AND q AND (SELECT max(g / a) FROM generate_series(1, 6) g) > 4 FROM (VALUES (0, true), (2, NULL), (1, NULL), (1, true)) v(a, q)
 SELECT CASE WHEN a <> 0 AND EXISTS (SELECT 1 FROM generate_series(1, 6) g WHERE g / a > 2) THEN 1 END FROM (VALUES (0), (2)) v(a)
 SELECT k FROM (VALUES (0), (2)) v(a) LEFT JOIN (VALUES (0), (2)) w(k) ON k = a AND CASE WHEN a > 0 THEN (SELECT max(g / a) FROM generate_series(1, 6) g) END > 0
+-- ON precedes WHERE, also where that guards a lateral subquery.
+SELECT y FROM (VALUES (0), (1)) v(x) JOIN LATERAL (SELECT max(i) AS y FROM generate_series(1, 2) i WHERE i <= x) s ON x <> 0 WHERE 10 / x > 1
+SELECT y FROM (VALUES ('a'), ('5')) v(x) JOIN UNNEST(ARRAY[x, 'b']) s(y) ON x <> 'a' WHERE x::INTEGER > 1
+SELECT y FROM (VALUES ('a'), ('0'), ('1')) v(x) JOIN LATERAL (SELECT max(i / x::INTEGER) AS y FROM generate_series(1, 2) i) s ON x <> 'a' WHERE x::INTEGER > 0
+SELECT y FROM (VALUES (0), (1)) v(x) CROSS JOIN LATERAL (SELECT max(i / (x + 1)) AS y FROM generate_series(1, 2) i) s JOIN (VALUES (1)) w(k) ON k > 0 AND x <> 0 WHERE 10 / x > 1
+SELECT y FROM (VALUES ('0'), ('1')) v(x) CROSS JOIN LATERAL (SELECT max(i / x::INTEGER) AS y FROM generate_series(1, 2) i) s JOIN (VALUES (2)) w(k) ON k = y WHERE x::INTEGER > 0
+-- The extreme of exact numbers is exact.
+SELECT round(greatest(avg(x), 0)), round(least(9, avg(x), 10)), least(avg(x), 9)::INTEGER, round(greatest(avg(x::FLOAT8), 0)), round(least(avg(x), 9, max(x::FLOAT8) * 1.5, avg(x::FLOAT8))) FROM (VALUES (2), (3)) v(x)

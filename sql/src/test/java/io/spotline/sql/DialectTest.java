@@ -319,6 +319,15 @@ class DialectTest {
     }
 
     @Test
+    @ExpectedToFail("A cast to DOUBLE gives the same expression as an implicit conversion.")
+    void roundsATieToEvenAfterACastOfAnExactNumberToDouble() throws Exception {
+        assertThat(
+                        checker.queryLines(
+                                "SELECT round(avg(x)::DOUBLE), round(avg(x) + 2::DOUBLE) FROM (VALUES (2), (3)) v(x)"))
+                .containsExactly("[2,4]");
+    }
+
+    @Test
     void keepsTheColumnsOfAViewWhoseInputGainsAColumn() throws Exception {
         assertThat(
                         checker.queryLines(

@@ -446,6 +446,13 @@ class TextTablesTest extends CheckerFixture {
                 .containsExactly("[1]");
         assertThatThrownBy(() -> queryCsv("count(*)", "WHERE x = '2024-01-31'"))
                 .hasMessageContaining("31/01/2024");
+        assertThat(
+                        queryCsv(
+                                "count(*)",
+                                "WHERE x IN ('31/01/2024', 'a') AND y IN ('2024-01-31', '2024-02-01')"))
+                .containsExactly("[1]");
+        assertThatThrownBy(() -> queryCsv("count(*)", "WHERE x IN ('2024-01-31', '2024-02-01')"))
+                .hasMessageContaining("31/01/2024");
     }
 
     @ParameterizedTest

@@ -72,17 +72,18 @@ record FromBinder(Context context, Scope outer) {
                                         earlier == null ? List.of() : earlier.fields(),
                                         left.fields()));
                 Relation right = bindItem(join.getRight(), lateral);
-                boolean isGuarded =
-                        keepsLeftValues(joins.subList(joins.indexOf(join), joins.size()));
+                List<SqlJoin> remainingJoins =
+                        joins.subList(joins.indexOf(join), joins.size()).stream()
+                                .takeWhile(other -> other.getJoinType() != JoinType.COMMA)
+                                .toList();
                 current =
                         context.bindAt(
                                 join.getRight(),
                                 () ->
                                         bindJoin(
                                                 join,
-                                                isGuarded
-                                                        ? guards.filterLeft(left, right.plan())
-                                                        : left,
+                                                applyGuards(
+                                                        remainingJoins, guards, left, right.plan()),
                                                 right));
             }
         }
@@ -91,12 +92,35 @@ record FromBinder(Context context, Scope outer) {
                 : joinAll(from, guards.filterLeft(earlier, current.plan()), current);
     }
 
-    /** Returns whether no join before the next comma replaces a value of its left side. */
-    private static boolean keepsLeftValues(List<SqlJoin> joins) {
-        return joins.stream()
-                .takeWhile(join -> join.getJoinType() != JoinType.COMMA)
-                .noneMatch(
-                        join -> join.getJoinType().generatesNullsOnLeft() || mergesColumns(join));
+    /**
+     * Filters {@code left} by the ON of the first of {@code joins}, which end at a comma, and then
+     * by {@code whereGuards}, unless one of {@code joins} replaces a value of its left side.
+     */
+    private Relation applyGuards(
+            List<SqlJoin> joins, LateralGuards whereGuards, Relation left, Plan right) {
+        Relation guarded =
+                new LateralGuards(context, outer, findInnerCondition(joins.getFirst()))
+                        .filterLeft(left, right);
+        if (joins.stream()
+                .anyMatch(
+                        join -> join.getJoinType().generatesNullsOnLeft() || mergesColumns(join))) {
+            return guarded;
+        }
+        return whereGuards.filterLeft(
+                guarded,
+                right,
+                joins.stream()
+                        .skip(1)
+                        .map(FromBinder::findInnerCondition)
+                        .filter(Objects::nonNull)
+                        .toList());
+    }
+
+    /** Returns the ON of an inner join, and otherwise null. */
+    private static @Nullable SqlNode findInnerCondition(SqlJoin join) {
+        return join.getJoinType() == JoinType.INNER && !mergesColumns(join)
+                ? join.getCondition()
+                : null;
     }
 
     private static boolean mergesColumns(SqlJoin join) {
@@ -277,14 +301,7 @@ record FromBinder(Context context, Scope outer) {
                                         context, outer.withFields(List.copyOf(fields)), block)
                                 .bindClause(join.getCondition());
         if (kind == JoinKind.INNER) {
-            Relation guarded =
-                    new LateralGuards(
-                                    context,
-                                    outer,
-                                    mergesColumns(join) ? null : join.getCondition())
-                            .filterLeft(left, right.plan());
-            block.setPlan(
-                    Decorrelator.joinLateral(kind, guarded.plan(), right.plan(), Literal.TRUE));
+            block.setPlan(Decorrelator.joinLateral(kind, left.plan(), right.plan(), Literal.TRUE));
             block.addFilter(condition);
             return new Relation(block.getPlan(), fields);
         }

@@ -22,25 +22,39 @@ import org.jspecify.annotations.Nullable;
 final class LateralGuards {
     private final Context context;
     private final Scope outer;
-    private final List<SqlNode> unappliedTerms = new ArrayList<>();
+    private final List<SqlNode> unappliedTerms;
 
     LateralGuards(Context context, Scope outer, @Nullable SqlNode condition) {
         this.context = context;
         this.outer = outer;
+        unappliedTerms = splitConjuncts(condition);
+    }
+
+    private static List<SqlNode> splitConjuncts(@Nullable SqlNode condition) {
+        List<SqlNode> terms = new ArrayList<>();
         SqlNode first = condition;
         for (;
                 first != null && first.getKind() == SqlKind.AND;
                 first = ((SqlCall) first).operand(0)) {
-            unappliedTerms.add(((SqlCall) first).operand(1));
+            terms.add(((SqlCall) first).operand(1));
         }
         if (first != null) {
-            unappliedTerms.add(first);
+            terms.add(first);
         }
-        Collections.reverse(unappliedTerms);
+        Collections.reverse(terms);
+        return terms;
     }
 
     /** Returns {@code left} with the terms that use only its columns, if {@code right} uses one. */
     Relation filterLeft(Relation left, Plan right) {
+        return filterLeft(left, right, List.of());
+    }
+
+    /**
+     * Omits the terms that may fail if one of {@code precedingConditions}, which the caller applies
+     * after the join, can guard them.
+     */
+    Relation filterLeft(Relation left, Plan right, List<SqlNode> precedingConditions) {
         if (Collections.disjoint(right.findFreeColumns(), left.plan().getColumns())) {
             return left;
         }
@@ -51,19 +65,27 @@ final class LateralGuards {
                                 .filter(field -> !(field.value().type() instanceof SqlType.Struct))
                                 .toList());
         Plan plan = left.plan();
-        boolean followsUnappliedTerm = false;
+        boolean needsGuard = Failures.mayFail(right);
+        boolean followsUnappliedTerm =
+                precedingConditions.stream()
+                        .flatMap(condition -> splitConjuncts(condition).stream())
+                        .flatMap(
+                                term ->
+                                        bindTerm(term, scope, new QueryBlock(context, left.plan()))
+                                                .stream())
+                        .anyMatch(condition -> !condition.findColumns().isEmpty());
         for (Iterator<SqlNode> terms = unappliedTerms.iterator(); terms.hasNext(); ) {
             QueryBlock block = new QueryBlock(context, plan);
             Expression condition = bindTerm(terms.next(), scope, block).orElse(null);
             boolean isApplied =
-                    condition != null && !(followsUnappliedTerm && Failures.mayFail(condition));
+                    condition != null
+                            && (!Failures.mayFail(condition)
+                                    || (needsGuard && !followsUnappliedTerm));
             if (condition != null && isApplied) {
                 boolean hasSubquery = !plan.getColumns().containsAll(condition.findColumns());
                 block.addFilter(condition);
                 // A subquery would run twice, and here for rows that a later join can remove.
-                isApplied =
-                        !hasSubquery
-                                || (Failures.mayFail(right) && !Failures.mayFail(block.getPlan()));
+                isApplied = !hasSubquery || (needsGuard && !Failures.mayFail(block.getPlan()));
             }
             if (isApplied) {
                 plan = block.getPlan();

@@ -30,12 +30,15 @@ public final class Comparisons {
         if (operands.getFirst().type() == INTERVAL) {
             throw new QueryException("comparing intervals is unsupported");
         }
-        if (operator.compareTo(Operator.LESS) >= 0
-                || (operands.stream().anyMatch(Comparisons::isDateText)
-                        && operands.stream().anyMatch(Comparisons::hasOtherNotation))) {
+        if (operator.compareTo(Operator.LESS) >= 0 || mixesDateNotations(operands)) {
             operands.forEach(Comparisons::rejectFormattedText);
         }
         return Operation.create(operator, BOOLEAN, operands);
+    }
+
+    private static boolean mixesDateNotations(List<Expression> operands) {
+        return operands.stream().anyMatch(Comparisons::hasOtherNotation)
+                && operands.stream().anyMatch(Comparisons::isDateText);
     }
 
     private static boolean hasOtherNotation(Expression value) {
@@ -102,6 +105,9 @@ public final class Comparisons {
     private static Expression compareWithConstants(Expression value, List<Expression> constants) {
         List<Expression> operands = Casts.unifyTypes(Plan.concatLists(List.of(value), constants));
         Expression probe = operands.getFirst();
+        if (mixesDateNotations(operands)) {
+            operands.forEach(Comparisons::rejectFormattedText);
+        }
         List<Expression> literals = new ArrayList<>(List.of(probe));
         List<Expression> alternatives = new ArrayList<>();
         for (Expression candidate : operands.subList(1, operands.size())) {

@@ -53,6 +53,11 @@ public sealed interface Provenance {
         List<Expression> operands = value.operands();
         return switch (value) {
             case Column column -> column.getProvenance();
+            case Call call when type == DOUBLE && isExtreme(call) ->
+                    mergeAlternatives(
+                            operands.getFirst().hasOperator(Operator.LIST)
+                                    ? operands.getFirst().operands()
+                                    : operands);
             case Call call when type == DOUBLE ->
                     isExactQuotient(call) ? new ExactQuotient() : NONE;
             case Call call when call.method().getDeclaringClass() == Integers.class ->
@@ -146,6 +151,11 @@ public sealed interface Provenance {
                         || (value instanceof Call call
                                 && call.isMethodOf(Integers.class, "widenInteger"));
         return isInteger ? -(double) Integer.MIN_VALUE : Double.NaN;
+    }
+
+    /** Matches {@code least} and {@code greatest}, which take a pair or a list. */
+    private static boolean isExtreme(Call call) {
+        return Set.of("selectMin", "selectMax").contains(call.method().getName());
     }
 
     private static boolean isExactQuotient(Call call) {

@@ -31,6 +31,9 @@ import java.util.regex.Pattern;
 
 /** File system operations with the durability and versioning of an object store. */
 public final class LocalFiles {
+    // Linux follows at most so many symbolic links in one path.
+    private static final int MAX_LINK_COUNT = 40;
+
     public static final int MAX_DELETE_PASS_COUNT = 5;
     private static final Pattern ETAG =
             Pattern.compile("\"[0-9a-f]+\\.(?<size>[0-9a-f]+)\\.(?<time>[0-9a-f]{1,16})\"");
@@ -56,9 +59,11 @@ public final class LocalFiles {
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (FileSystemException e) {
-            // ENOTDIR has no exception class of its own here.
+            // ENOTDIR and ELOOP have no exception class of their own here.
             Path parent = file.getParent();
-            if (e instanceof AccessDeniedException || parent == null || !isBelowFile(parent)) {
+            if (e instanceof AccessDeniedException
+                    || parent == null
+                    || !(isBelowFile(parent) || isLinkCycle(file))) {
                 throw e;
             }
             return Optional.empty();
@@ -205,6 +210,9 @@ public final class LocalFiles {
 
     /** Returns the entries of {@code directory} in no order; none if it is not a directory. */
     public static List<Path> listChildren(Path directory) throws IOException {
+        if (isSpecialFile(directory)) {
+            return List.of();
+        }
         List<Path> children = new ArrayList<>();
         try (DirectoryStream<Path> stream = Files.newDirectoryStream(directory)) {
             stream.forEach(children::add);
@@ -214,6 +222,25 @@ public final class LocalFiles {
             throw e.getCause();
         }
         return children;
+    }
+
+    /**
+     * Returns whether opening {@code path} could block, as for a FIFO, or would fail with ELOOP.
+     */
+    private static boolean isSpecialFile(Path path) throws IOException {
+        try {
+            return Files.readAttributes(path, BasicFileAttributes.class).isOther();
+        } catch (FileSystemException e) {
+            return !(e instanceof NoSuchFileException) && isLinkCycle(path);
+        }
+    }
+
+    private static boolean isLinkCycle(Path path) throws IOException {
+        Path target = path;
+        for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(target); count++) {
+            target = target.resolveSibling(Files.readSymbolicLink(target));
+        }
+        return Files.isSymbolicLink(target);
     }
 
     /** Returns the parent of an absolute path; the root is its own parent. */

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,6 +98,30 @@ class PartitionDirectoriesTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> expandGlob(glob))
                 .withMessageContaining(Path.of(logPath).getParent() + "/");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"metadata", "metadata/samples.csv"})
+    void ignoresALinkCycleWhereALogCouldBe(String linkPath) throws IOException {
+        createFiles("t/0.parquet");
+        Path link = directory.resolve(linkPath);
+        Files.createDirectories(link.getParent());
+        Files.createSymbolicLink(link, link.getFileName());
+
+        assertThat(expandGlob("t/*.parquet")).hasSize(1);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void ignoresAFifoWhereALogCouldBe() throws Exception {
+        createFiles("t/0.parquet");
+        assertThat(
+                        new ProcessBuilder("mkfifo", directory.resolve("metadata").toString())
+                                .start()
+                                .waitFor())
+                .isZero();
+
+        assertThat(expandGlob("t/*.parquet")).hasSize(1);
     }
 
     @Test
