@@ -129,6 +129,9 @@ class CheckpointDecisionTest {
                                         .setCheckpointReleased(
                                                 CheckpointReleased.newBuilder().setStageIndex(1))
                                         .build())));
+        waitUntil(
+                "the release is committed",
+                () -> scheduler.recordKinds.contains(RecordCase.CHECKPOINT_RELEASED));
         waitUntil("the job stalls", () -> group.getJob(jobId).getState().equals("stalled"));
         assertThat(scheduler.recordKinds)
                 .containsExactly(RecordCase.JOB_SUBMITTED, RecordCase.CHECKPOINT_RELEASED);
