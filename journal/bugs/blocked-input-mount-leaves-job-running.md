@@ -6,7 +6,7 @@
 - **Fix:** `MountCalls` applies the upload's rule to every read of an input or side file and every write to the output: no CPU time, and no reply to a lookup for 20 s. The attempt fails as for an outage of the store,
   so the job is stalled with the file's name and never fails. Interrupts run on threads of their own.
 - **Rejected:** Looking up the inputs of every inactive task, which would end a long command that has read its input already. A short timeout while the volume answers, because a read can wait minutes for a tape.
-- **Result** on real processes: stalled with the file's name after 35 s, for a read and for a named file. Side files were not tried on a real mount.
+- **Result** on real processes: stalled with the file's name after 35 s, for a read and for a named file.
 - **Cost:** One insertion into a set per read of a directory input; not measured. Blocked threads stay until the mount returns, or until the worker replaces its JVM for them.
-- **Open:** A call that blocks within 10 s before the mount is replaced by `umount -l` sees only lookups that succeed, so it ends at the idle timeout, or after an hour. Both real runs then stayed `running` for their remaining 60 s, and the log of the first shows this cause.
+- **Later fixes:** [A replaced mount, and restarts of the JVM](blocked-mount-outlasts-its-replacement.md).
 - **Tests:** `MountCallsTest`, `SideFileCacheTest.startsAnotherDownloadWhileAnAbandonedOneStaysBlocked` and `CancellationTest`. The first two test new code, and no test covers their use, which needs a FUSE mount.

@@ -11,4 +11,4 @@ Found by an independent tester (a model) who followed the manual as a user; the 
 - **Rejected:** Scaling the template stages like any other. With a cache, one night computes 2 samples and the next 1,000, and the first is bound by latency. So the earlier job is only a prior,
   worth a tenth of the branches, for the slot time per byte and the number of busy slots.
 - **Cost:** A pipeline's first run with a deadline saves nothing on prices. Each forecast visits the stages of the running branches.
-- **Tests:** `BranchForecastTest`. Each second's forecast is within 15% for a third, the same and three times the earlier job's branches (scripted). Two of its tests, those of a first run, are guards that also passed before.
+- **Tests:** `BranchForecastTest`. Each second's forecast is within 12% for a third, the same and three times the earlier job's branches (scripted). Two of its tests, those of a first run, are guards that also passed before.

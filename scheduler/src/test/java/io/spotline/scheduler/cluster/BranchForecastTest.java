@@ -94,7 +94,7 @@ class BranchForecastTest {
                 .extracting(Forecast::getWallSeconds)
                 .allSatisfy(
                         seconds ->
-                                assertThat(seconds).isCloseTo(wallSeconds, withinPercentage(15)));
+                                assertThat(seconds).isCloseTo(wallSeconds, withinPercentage(12)));
     }
 
     @Test
@@ -109,7 +109,7 @@ class BranchForecastTest {
                                 assertThat(report.getForecast().getWallSeconds())
                                         .isCloseTo(
                                                 reports.getLast().getWallSeconds(),
-                                                withinPercentage(15)));
+                                                withinPercentage(12)));
     }
 
     @Test

@@ -109,10 +109,7 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
 
     private static List<Path> readMountPoints(Path file, Predicate<String[]> isSelected)
             throws IOException {
-        if (!Files.isReadable(file)) {
-            return List.of();
-        }
-        return new String(Files.readAllBytes(file), UTF_8)
+        return readText(file)
                 .lines()
                 .map(line -> line.strip().split("\\s+", -1))
                 .filter(fields -> fields.length > 1 && !fields[0].startsWith("#"))
@@ -122,7 +119,12 @@ public record MountTable(Path configuredMountsFile, Path activeMountsFile) {
                 .toList();
     }
 
-    private static String decodeEscapes(String field) {
+    /** Returns "" if the system lacks {@code file}. */
+    static String readText(Path file) throws IOException {
+        return Files.isReadable(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+    }
+
+    static String decodeEscapes(String field) {
         return OCTAL_ESCAPE
                 .matcher(field)
                 .replaceAll(

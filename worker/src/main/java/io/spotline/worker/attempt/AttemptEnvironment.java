@@ -256,7 +256,7 @@ final class AttemptEnvironment implements TaskEnvironment {
         };
     }
 
-    private MountCalls.Call beginOutputCall() {
+    private MountCalls.Call beginOutputCall() throws IOException {
         return source.getMountCalls()
                 .beginCall(job.getDefinition().getOutputUri(), MountCalls.UNKNOWN_BYTE_COUNT);
     }

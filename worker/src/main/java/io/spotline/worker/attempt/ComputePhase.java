@@ -270,7 +270,8 @@ final class ComputePhase implements PieceExchange.Listener {
     }
 
     private void replaceSlotIfOccupied() {
-        if (ticket != null && services.slots().abandonTask(ticket)) {
+        if (ticket != null
+                && services.slots().abandonTask(ticket, context.mountCalls()::hasPendingCall)) {
             LOG.warn("Task {} ignores its cancellation", context.getPartitionId());
             services.logs().closeLog(context.log(), /* isFailure= */ false);
             services.leaks().scheduleCheck();

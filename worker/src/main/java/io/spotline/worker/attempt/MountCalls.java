@@ -2,12 +2,14 @@ package io.spotline.worker.attempt;
 
 import io.spotline.storage.object.StorageUris;
 import io.spotline.storage.object.StoreUnavailableException;
+import io.spotline.storage.output.MountSnapshot;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -41,18 +43,34 @@ final class MountCalls {
     private final Set<Call> pendingCalls = ConcurrentHashMap.newKeySet();
     private final Map<Call, UploadWatchdog> watchdogsByCall = new HashMap<>();
     private final Executor lookupExecutor;
+    private final Path mountInfoFile;
+
+    /** Precedes the first call, because a later one can use a file that an earlier one opened. */
+    private volatile @Nullable MountSnapshot initialMounts;
 
     MountCalls(Executor lookupExecutor) {
+        this(lookupExecutor, MountSnapshot.SYSTEM_FILE);
+    }
+
+    MountCalls(Executor lookupExecutor, Path mountInfoFile) {
         this.lookupExecutor = lookupExecutor;
+        this.mountInfoFile = mountInfoFile;
     }
 
     /** Call on the thread that uses {@code uri}, and may have to sync {@code byteCount} bytes. */
-    Call beginCall(String uri, long byteCount) {
+    Call beginCall(String uri, long byteCount) throws IOException {
         Call call = new Call(uri, byteCount);
         if (!StorageUris.isS3Uri(uri)) {
+            if (initialMounts == null) {
+                initialMounts = new MountSnapshot(mountInfoFile);
+            }
             pendingCalls.add(call);
         }
         return call;
+    }
+
+    boolean hasPendingCall() {
+        return !pendingCalls.isEmpty();
     }
 
     /**
@@ -82,8 +100,19 @@ final class MountCalls {
                 completionAction ->
                         lookupExecutor.execute(
                                 () -> {
-                                    var _ = Files.exists(StorageUris.getPath(call.uri));
-                                    completionAction.run();
+                                    if (reachesInitialVolume(call.uri)) {
+                                        completionAction.run();
+                                    }
                                 }));
+    }
+
+    /** Looks up {@code uri}. The reply of a later mount says nothing about the call's volume. */
+    private boolean reachesInitialVolume(String uri) {
+        try {
+            return !Objects.requireNonNull(initialMounts).hasMountChanged(StorageUris.getPath(uri));
+        } catch (IOException _) {
+            // An error is a reply too.
+            return true;
+        }
     }
 }

@@ -56,7 +56,6 @@ final class UploadPhase {
     }
 
     private PartitionInfo uploadPart() throws IOException {
-
         TaskSpec spec = context.spec();
         String uri =
                 OutputLayout.getAttemptUri(

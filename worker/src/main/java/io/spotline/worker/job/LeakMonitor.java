@@ -115,7 +115,7 @@ public final class LeakMonitor {
         long poolThreadCount = countLeakedPoolThreads();
         countLeakedLoaders();
         // An abandoned task of an ended job is also a leaked thread.
-        long busyThreadCount =
+        long runnableThreadCount =
                 poolThreadCount
                         + Math.max(
                                 slots.countAbandonedTasks(),
@@ -124,7 +124,9 @@ public final class LeakMonitor {
                                                 thread ->
                                                         thread.getState() == Thread.State.RUNNABLE)
                                         .count());
-        long threadCount = Math.max(busyThreadCount, poolThreadCount + leakedThreads.size());
+        // Each retry on a blocked mount adds one, which must not cost other jobs their tasks.
+        long busyThreadCount = Math.max(0, runnableThreadCount - slots.countBlockedTasks());
+        long threadCount = Math.max(runnableThreadCount, poolThreadCount + leakedThreads.size());
         boolean hasLeak = threadCount + leakedLoaderCount > 0;
         if (hasLeak) {
             long idleLeakCount = threadCount - busyThreadCount + leakedLoaderCount;

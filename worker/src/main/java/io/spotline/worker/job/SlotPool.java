@@ -9,13 +9,12 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +42,7 @@ public final class SlotPool implements AutoCloseable {
     private final CrashRecord crashRecord;
     private final NavigableSet<Ticket> queue = new TreeSet<>(START_ORDER);
     private final Map<Ticket, Long> startNanosBySlotHolder = new HashMap<>();
-    private final Set<Ticket> abandonedTickets = new HashSet<>();
+    private final Map<Ticket, BooleanSupplier> blockChecksByAbandonedTicket = new HashMap<>();
     private final Map<Long, Long> cpuNanosByThreadId = new ConcurrentHashMap<>();
     private long submittedCount;
 
@@ -134,13 +133,17 @@ public final class SlotPool implements AutoCloseable {
         return wasQueued;
     }
 
-    /** Frees the slot of a cancelled task that does not stop. Returns false if it has stopped. */
-    public synchronized boolean abandonTask(Ticket ticket) {
+    /**
+     * Frees the slot of a cancelled task that does not stop. Returns false if it has stopped.
+     *
+     * @param isBlocked whether the task is in a call on a mount, and so uses no CPU time
+     */
+    public synchronized boolean abandonTask(Ticket ticket, BooleanSupplier isBlocked) {
         if (!releaseSlot(ticket)) {
             return false;
         }
         crashRecord.removeAttempt(ticket.spec.getAttemptId());
-        abandonedTickets.add(ticket);
+        blockChecksByAbandonedTicket.put(ticket, isBlocked);
         fillSlots(null);
         return true;
     }
@@ -153,7 +156,14 @@ public final class SlotPool implements AutoCloseable {
 
     /** Returns the number of abandoned tasks that still run. */
     synchronized int countAbandonedTasks() {
-        return abandonedTickets.size();
+        return blockChecksByAbandonedTicket.size();
+    }
+
+    /** Returns the number of abandoned tasks that are blocked on a mount. */
+    synchronized long countBlockedTasks() {
+        return blockChecksByAbandonedTicket.values().stream()
+                .filter(BooleanSupplier::getAsBoolean)
+                .count();
     }
 
     /** Returns the time for which all tasks so far have held slots. */
@@ -261,7 +271,7 @@ public final class SlotPool implements AutoCloseable {
 
     private synchronized @Nullable Ticket finishTask(Ticket ticket) {
         releaseSlot(ticket);
-        abandonedTickets.remove(ticket);
+        blockChecksByAbandonedTicket.remove(ticket);
         return fillSlots(ticket.threads);
     }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,21 @@ class SlotPoolTest {
     void endTasks() {
         endPermits.release(ticketsByName.size());
         pool.close();
+    }
+
+    @Test
+    void countsAnAbandonedTaskAsBlockedOnlyDuringItsCallOnAMount() throws Exception {
+        submitTask("reading", 1, 0, 0);
+        submitTask("looping", 1, 0, 0);
+        assertStarted("reading", "looping");
+        AtomicBoolean hasPendingCall = new AtomicBoolean(true);
+        pool.abandonTask(ticketsByName.get("reading"), hasPendingCall::get);
+        pool.abandonTask(ticketsByName.get("looping"), () -> false);
+
+        assertThat(pool.countBlockedTasks()).isOne();
+        hasPendingCall.set(false);
+        assertThat(pool.countBlockedTasks()).isZero();
+        assertThat(pool.countAbandonedTasks()).isEqualTo(2);
     }
 
     @Test
