@@ -73,7 +73,7 @@ public final class DirectoryListing {
                 }
                 continue;
             }
-            Optional<ObjectInfo> file = LocalFiles.findFile(path);
+            Optional<ObjectInfo> file = LocalFiles.findListedFile(path);
             if (file.isEmpty() && Files.isDirectory(path)) {
                 pendingUris.add(uri + "/");
             } else if (isAfterStart && file.isPresent()) {

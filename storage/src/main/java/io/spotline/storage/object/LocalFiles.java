@@ -59,11 +59,9 @@ public final class LocalFiles {
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (FileSystemException e) {
-            // ENOTDIR and ELOOP have no exception class of their own here.
+            // ENOTDIR has no exception class of its own here.
             Path parent = file.getParent();
-            if (e instanceof AccessDeniedException
-                    || parent == null
-                    || !(isBelowFile(parent) || isLinkCycle(file))) {
+            if (e instanceof AccessDeniedException || parent == null || !isBelowFile(parent)) {
                 throw e;
             }
             return Optional.empty();
@@ -232,6 +230,18 @@ public final class LocalFiles {
             return Files.readAttributes(path, BasicFileAttributes.class).isOther();
         } catch (FileSystemException e) {
             return !(e instanceof NoSuchFileException) && isLinkCycle(path);
+        }
+    }
+
+    /** Like {@link #findFile(Path)}, but treats a link cycle as a dangling link. */
+    public static Optional<ObjectInfo> findListedFile(Path file) throws IOException {
+        try {
+            return findFile(file);
+        } catch (FileSystemException e) {
+            if (!isLinkCycle(file)) {
+                throw e;
+            }
+            return Optional.empty();
         }
     }
 
