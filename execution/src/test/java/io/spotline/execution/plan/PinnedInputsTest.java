@@ -19,6 +19,8 @@ import io.spotline.execution.loader.LoadedJob;
 import io.spotline.format.source.PinnedInputs;
 import io.spotline.protocol.message.JobStart;
 import io.spotline.storage.ObjectStores;
+import io.spotline.storage.object.ListPage;
+import io.spotline.storage.object.ObjectInfo;
 import io.spotline.storage.object.ObjectStore;
 import io.spotline.storage.object.StorageUris;
 import java.io.IOException;
@@ -28,8 +30,10 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.zip.GZIPOutputStream;
@@ -63,13 +67,7 @@ class PinnedInputsTest {
                         lookupCount.addAndGet(claimUri.equals(arguments[0]) ? 1 : 0);
                         return method.invoke(store, arguments);
                     };
-            PinnedInputs inputs =
-                    new PinnedInputs(
-                            (ObjectStore)
-                                    Proxy.newProxyInstance(
-                                            getClass().getClassLoader(),
-                                            new Class<?>[] {ObjectStore.class},
-                                            countLookups));
+            PinnedInputs inputs = new PinnedInputs(createStore(countLookups));
             for (int index = 0; index < 10; index++) {
                 inputs.loadBytes(writeFile(index + ".txt", "line"));
             }
@@ -77,6 +75,34 @@ class PinnedInputsTest {
         }
 
         assertThat(lookupCount).hasValue(2);
+    }
+
+    /** The time decides whether an index is stale. A reply to HEAD can end before that header. */
+    @Test
+    void requestsAModificationTimeThatTheLookupLacks() {
+        ObjectInfo object = new ObjectInfo("s3://data/calls.vcf.gz", 1, "e");
+        InvocationHandler answerCall =
+                (proxy, method, arguments) ->
+                        switch (method.getName()) {
+                            case "findObject" ->
+                                    Optional.of(object)
+                                            .filter(_ -> object.uri().equals(arguments[0]));
+                            case "listPage" -> new ListPage(List.of(), List.of(), null);
+                            case "readModificationTime" -> Instant.ofEpochMilli(7000);
+                            default -> InvocationHandler.invokeDefault(proxy, method, arguments);
+                        };
+
+        assertThat(new PinnedInputs(createStore(answerCall)).pinFiles(object.uri()))
+                .extracting(PinnedObject::modificationMillis)
+                .containsExactly(7000L);
+    }
+
+    private static ObjectStore createStore(InvocationHandler handler) {
+        return (ObjectStore)
+                Proxy.newProxyInstance(
+                        PinnedInputsTest.class.getClassLoader(),
+                        new Class<?>[] {ObjectStore.class},
+                        handler);
     }
 
     @Test

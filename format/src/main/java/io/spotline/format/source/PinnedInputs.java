@@ -194,8 +194,9 @@ public final class PinnedInputs {
         for (int index = 0; index < splits.size(); index++) {
             ObjectInfo object = objects.get(index);
             if (!splits.get(index).getIsCommitted()) {
+                // A local file lacks uploadMillis, as does a reply that ends before Last-Modified.
                 long millis =
-                        StorageUris.isS3Uri(object.uri())
+                        object.uploadMillis() != 0
                                 ? object.uploadMillis()
                                 : source.readModificationTime(object.uri()).toEpochMilli();
                 splits.set(

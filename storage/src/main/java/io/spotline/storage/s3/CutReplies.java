@@ -12,6 +12,8 @@ import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
 /**
@@ -28,15 +30,19 @@ final class CutReplies implements ExecutionInterceptor {
                             head.contentLength() != null && isWholeEtag(head.eTag());
                     case CreateMultipartUploadResponse upload -> upload.uploadId() != null;
                     case UploadPartResponse part -> isWholeEtag(part.eTag());
+                    case ListMultipartUploadsResponse page ->
+                            page.isTruncated() != null || page.bucket() != null;
+                    case ListObjectVersionsResponse page ->
+                            page.isTruncated() != null || page.name() != null;
                     default -> true;
                 };
         if (!isWhole) {
-            throw SdkClientException.create("the reply lacks its Content-Length, ETag or UploadId");
+            throw SdkClientException.create("the reply lacks its Content-Length, ETag or body");
         }
     }
 
     private static boolean isWholeEtag(@Nullable String etag) {
-        return etag != null && etag.matches("(W/)?\".+\"|[^\"]+");
+        return etag != null && etag.matches("(W/)?\".*\"|[^\"]+");
     }
 
     /**

@@ -138,6 +138,14 @@ class CutRepliesTest {
         assertThat(store.findObject(OBJECT.uri())).contains(OBJECT);
     }
 
+    /** Some servers have no digest for a file that was not written through their API. */
+    @Test
+    void acceptsAnEtagOfOnlyQuotes() throws IOException {
+        headers = HEADERS.replace("e1", "");
+
+        assertThat(readObject(store.headObject(OBJECT.uri()))).isEqualTo(CONTENT);
+    }
+
     @Test
     void reportsAnotherVersionInAWholeReply() throws IOException {
         assertThatThrownBy(() -> readObject(new ObjectInfo(OBJECT.uri(), 12, "\"e2\"")))

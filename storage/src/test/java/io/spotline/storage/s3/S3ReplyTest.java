@@ -49,6 +49,32 @@ class S3ReplyTest extends S3MockFixture {
         assertThat(replies).isEmpty();
     }
 
+    /** Some servers omit {@code IsTruncated} from the last page. */
+    @ParameterizedTest
+    @ValueSource(strings = {"<IsTruncated>false</IsTruncated>", "<Bucket>data</Bucket>"})
+    void repeatsAListingOfUploadsWithoutABody(String field) throws IOException {
+        addReply("GET", 200, "");
+        addReply(
+                "GET",
+                200,
+                "<ListMultipartUploadsResult>" + field + "</ListMultipartUploadsResult>");
+        store.abortUploads("s3://data/");
+        assertThat(replies).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"<IsTruncated>false</IsTruncated>", "<Name>data</Name>"})
+    void repeatsAListingOfVersionsWithoutABody(String field) throws IOException {
+        addReply(
+                "POST",
+                200,
+                "<DeleteResult><Deleted><DeleteMarker>true</DeleteMarker></Deleted></DeleteResult>");
+        addReply("GET", 200, "");
+        addReply("GET", 200, "<ListVersionsResult>" + field + "</ListVersionsResult>");
+        store.deleteObjects(List.of(OBJECT_URI, "s3://data/other"));
+        assertThat(replies).isEmpty();
+    }
+
     @Test
     void acceptsOwnObjectWhenRepeatedCompletionFindsNoUpload() throws IOException {
         putMultipartFile(INTERNAL_ERROR, "<Error><Code>NoSuchUpload</Code></Error>");
