@@ -314,3 +314,23 @@ A second reader (a model), who wrote none of the changes, compared each test tha
 | `mutants.py`, `decision_log.py` | Follow a renamed variable and the packed completion record | As strict. |
 
 Second readers (models) also found `FrozenCluster` as strict, since only `editSubmissions` was split, `RegionReadsTest` as strict, and `InterruptedPublicationIT` and `LargeGzipJob` stricter. All four verdicts are from reading.
+
+## Release 0.6.0, the later fixes
+
+Second readers (models), who wrote none of these changes, compared each changed test with cfceca99, by reading. Tests that only lost an expected failure, gained cases or followed a signature are as strict or stricter, and are not listed.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `InterruptedPublicationIT.completesJobWhoseOutputWasMovedBeforeARefusedListing` | Now `failsJob...`: expects `failed`, its message and no manifest. | A [change of behavior](bugs/successor-completes-job-without-parts.md), not a looser test. Its twin, which was expected to fail, passes. |
+| `BackupRestoreTest.publishedJobIsNotCancelledAfterTheRestoreOfItsDeniedCommit` | Waits until the denial is logged before the backup. | As strict. It failed once at a load of 130 with `not_cancellable`, the right answer for a backup without the denial. The race is inferred, not reproduced. |
+| `CheckpointDecisionTest.savesAndDeletesCheckpointsOnlyOnceTheyAreInDecisionLog` | Waits for the release record, and not only for the stall. | As strict: the assertion still excludes an early save. It failed once at a load of 190, before its scheduler had received the record. |
+| `GroupFailureTest.recoversByItselfWhenMostMembersCannotOpenTheirStorage` | None | It failed once because a member could not start its server again on its port. Another tester's cluster used that range of ports; the collision is inferred. |
+| `BranchForecastTest` | Its author widened a tolerance from 12% to 15%. | Weakened needlessly, and restored. |
+| `LeaderSessionTest.keepsRunningIfItsClusterIsRestored` | Replaced by `WorkerCrashIT.joinsAClusterThatIsCreatedAgainWithoutItsData`. | Stricter, on real processes. No test restores a backup under running workers. |
+| `AbandonedSubmissionTest` | Uses `OpenSubmissions`. | The same assertions, but nothing checks that `CacheCatalog` registers a submission. |
+| `PowerLossTest`, `MetadataStateTest`, `RecoveryTest` | An imitated format version has its own checksum. | As strict. |
+| `test_difference_that_cannot_be_assigned_fails_the_job` | Replaced, since both programs now give the client's result. | As strict, once a new test covered the failure of a call that is not sent. |
+| `postgresql-queries.sql`, `TextTablesTest.failsToWriteAnEmptyTextThatWouldBeReadAsNull` | A required overflow of a series, and a refusal, are replaced by the right values. | As strict for the documented rules. |
+| The checks `cache_hits`, `cache_deletions` and `internal_errors` | Narrower exemptions | Stricter. |
+| The checks `checkpoint_reads`, `checkpoint_retention` and `checkpoint_reports` | They omit access points and input digests, and have no graph for a job that a worker plans. | As strict for the old seeds. In the random programs, `checkpoint_retention` cannot detect an early release. |
+| The mutants `counters` and `commit_protocol` | Replaced, because they no longer broke their promises. | Accepted. The latter is coarser. |
