@@ -619,6 +619,21 @@ CLIENT_DEPENDENT_MODULES = {
         os.environ.update({gene: "on" for gene in open("panel.txt").read().split()})
         def evaluate(): return os.environ.get("BRCA1"), os.getenv("TP53")
         """,
+    "computed_and_constant_environment_names": """
+        os.environ.update({gene: "on" for gene in open("panel.txt").read().split()}, MODE="fast")
+        def evaluate(): return os.environ.get("BRCA1"), os.getenv("MODE")
+        """,
+    "environment_union": """
+        os.environ |= {gene: "on" for gene in open("panel.txt").read().split()}
+        def evaluate(): return os.environ.get("BRCA1")
+        """,
+    "library_object_with_environment_option": """
+        @functools.partial(scaling.ScaledFunction, int(os.environ["FACTOR"]))
+        def get_depth(): return 2
+        @functools.partial(scaling.ScaledFunction, int(os.getenv("FACTOR", 1)))
+        def get_width(): return 3
+        def evaluate(): return get_depth(), get_width()
+        """,
     "enums": """
         class Limit(enum.IntEnum):
             DEPTH = int(os.environ.get("FACTOR", 1))
@@ -684,6 +699,13 @@ class CompiledFunction:
         functools.update_wrapper(self, function)
         self.uuid = uuid.uuid4().hex
     def __call__(self): return self.__wrapped__()
+class ScaledFunction:
+    def __init__(self, factor, function):
+        functools.update_wrapper(self, function)
+        self.factor = factor
+    def __call__(self): return self.factor * self.__wrapped__()
+class ReferencedFunction(CompiledFunction):
+    def __reduce__(self): return self.__name__
 def describe_state(options=OPTIONS, rules=RULES):
     return FACTOR, options, rules, PROFILE, _offset, _bounds, Model.height, get_label(), [
         rule() for rule in _registry.values()
@@ -892,6 +914,10 @@ def test_library_state_that_cannot_be_sent_fails_the_job(
             "    scaling.set_opaque_value(text)\nconfigure()",
             marks=pytest.mark.xfail(strict=True, reason="it fails before the call"),
         ),
+        pytest.param(
+            "with open('panel.txt') as file:\n    scaling.load_dictionary(file.name)",
+            marks=pytest.mark.xfail(strict=True, reason="it fails before the call"),
+        ),
     ],
     ids=[
         "procedure",
@@ -901,6 +927,7 @@ def test_library_state_that_cannot_be_sent_fails_the_job(
         "cached_result",
         "block",
         "before_call",
+        "procedure_in_block",
     ],
 )
 def test_statement_whose_effect_is_not_sent_is_not_skipped(
@@ -917,6 +944,74 @@ def test_statement_whose_effect_is_not_sent_is_not_skipped(
     library_program.run_script(
         "import settings\nexpect_failure(settings.evaluate, 'panel.txt', **LIBRARIES)"
     )
+
+
+def test_statement_is_not_skipped_if_another_module_uses_its_library(
+    library_program: Program,
+) -> None:
+    library_program.write_file(
+        "setup.py", "import scaling as library\nlibrary.load_dictionary('panel.txt')"
+    )
+    library_program.write_file(
+        "settings.py",
+        "import scaling, setup\ndef evaluate(): return scaling._opaque_state",
+    )
+    library_program.run_script(
+        "import settings\nexpect_failure(settings.evaluate, 'panel.txt', **LIBRARIES)"
+    )
+
+
+def test_wrapper_that_is_pickled_by_name_fails_the_job(
+    library_program: Program,
+) -> None:
+    library_program.write_file(
+        "settings.py",
+        """
+        import os, scaling
+        @scaling.ReferencedFunction
+        def evaluate(factor=os.environ["FACTOR"]): return factor
+        """,
+    )
+    library_program.run_script(
+        "import settings\nexpect_failure(settings.evaluate, 'FACTOR', **LIBRARIES)",
+        FACTOR="5",
+    )
+
+
+def test_set_in_a_decorator_keeps_the_identity(library_program: Program) -> None:
+    library_program.write_file(
+        "settings.py",
+        """
+        import scaling
+        GENES = {"BRCA1", "TP53"}
+        @scaling.record_time(GENES)
+        def evaluate(): return 2
+        """,
+    )
+    source = "import settings\nprint_identity(settings.evaluate)"
+
+    identities = {
+        library_program.run_script(source, PYTHONHASHSEED=str(seed))
+        for seed in range(1, 7)
+    }
+
+    assert len(identities) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="only names in a function's code are sent")
+def test_function_reads_an_environment_name_from_a_variable(
+    library_program: Program,
+) -> None:
+    library_program.write_file(
+        "settings.py",
+        """
+        import os
+        NAME = "GENES"
+        os.environ.update({NAME: open("panel.txt").read()})
+        def evaluate(): return os.environ.get(NAME)
+        """,
+    )
+    library_program.run_script("import settings\ncompare_results(settings.evaluate)")
 
 
 def test_worker_needs_no_plotting_backend_or_client_session(

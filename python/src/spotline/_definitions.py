@@ -3,13 +3,12 @@
 import ast
 import collections
 import enum
-import sys
 import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from spotline._own_modules import get_library_name, get_module_name
-from spotline._program.loading import list_bound_names
+from spotline._program.loading import is_library_object, list_bound_names
 from spotline._program.variables import Variable, find_definition
 from spotline._source_writes import convert_path
 
@@ -22,10 +21,23 @@ def _has_node(tree: ast.AST, kinds: types.UnionType | type) -> bool:
     return any(isinstance(node, kinds) for node in ast.walk(tree))
 
 
+def _reads_environment(node: ast.AST) -> bool:
+    """Omits the bodies of functions, which an import does not run."""
+    match node:
+        case (
+            ast.Name(id="environ" | "getenv") | ast.Attribute(attr="environ" | "getenv")
+        ):
+            return True
+        case ast.FunctionDef() | ast.AsyncFunctionDef():
+            return any(map(_reads_environment, [node.args, *node.decorator_list]))
+    return any(map(_reads_environment, ast.iter_child_nodes(node)))
+
+
 class ModuleDefinitions:
     """A definition is dependent if its statement can use the client's files or environment.
 
     No others are copied, because the state of a library's wrapper can differ in each run.
+    A library's object, such as numba's with its random id, must also read the environment.
     """
 
     def __init__(
@@ -44,21 +56,15 @@ class ModuleDefinitions:
             value = self._namespace.get(name)
             if (
                 find_definition(value) == variable
-                and not self._is_library_object(value)
+                and (
+                    not is_library_object(value, self._is_own)
+                    or any(map(_reads_environment, statements))
+                )
                 and any(
                     self._is_dependent(statement, value) for statement in statements
                 )
             ):
                 yield variable
-
-    def _is_library_object(self, value: Any) -> bool:
-        """A worker compares no such wrapper, and the pickle of numba's has a random id."""
-        module_name = type(value).__module__
-        return not (
-            isinstance(value, type)
-            or self._is_own(module_name)
-            or get_library_name(module_name) in sys.stdlib_module_names
-        )
 
     def _is_dependent(self, statement: ast.stmt, value: Any) -> bool:
         if not isinstance(statement, _Definition) or isinstance(value, enum.EnumType):
@@ -128,7 +134,8 @@ class ModuleDefinitions:
                 isinstance(statement, ast.Assign | ast.AnnAssign) and statement.value
             ):
                 return False
-            if _has_node(statement.value, ast.Name):
+            # The order in a set's `repr` depends on the hash seed of the run.
+            if _has_node(statement.value, ast.Name | ast.Set):
                 return False
             # Another statement can have changed a container, or replaced a placeholder with one.
             value = self._namespace.get(name)

@@ -88,7 +88,7 @@ class LibraryUsage:
         if not calls:
             return []
         # A function can use the library under another name than the call does.
-        library_names = {
+        library_names = self._library_names | {
             get_library_name(get_module_name(value))
             for name in (module_name, *self._modules.scripts)
             for variable_name, value in list(get_namespace(sys.modules[name]).items())

@@ -91,7 +91,9 @@ def _list_targets(node: ast.AST, global_names: set[str]) -> Iterator[Path]:
             path = convert_path(base)
             yield _extend_path(path, CONTENT_STEP)
             # A mapping such as `os.environ` is not sent as a whole.
-            yield from (_extend_path(path, (key,)) for key in _list_keys(name, node))
+            for key in _list_key_nodes(name, node):
+                if isinstance(key, ast.Constant):
+                    yield _extend_path(path, (str(key.value),))
 
 
 def _find_computed_key_container(node: ast.AST) -> ast.expr | None:
@@ -101,19 +103,24 @@ def _find_computed_key_container(node: ast.AST) -> ast.expr | None:
         case ast.Call(
             func=ast.Attribute(value=base, attr="update" | "setdefault" as name)
         ):
-            return None if any(_list_keys(name, node)) else base
+            keys = _list_key_nodes(name, node)
+            return None if all(isinstance(key, ast.Constant) for key in keys) else base
+        case ast.AugAssign(op=ast.BitOr(), target=base):
+            return base
     return None
 
 
-def _list_keys(method_name: str, call: ast.Call) -> Iterator[str]:
-    keys: list[ast.expr | None] = []
+def _list_key_nodes(method_name: str, call: ast.Call) -> Iterator[ast.expr | None]:
+    """Yields None for a mapping whose keys are not in the source."""
     match method_name, call.args:
         case "update", [ast.Dict() as items]:
-            keys = items.keys
+            yield from items.keys
+        case "update", [_]:
+            yield None
         case "setdefault", [key, _]:
-            keys = [key]
-    yield from (str(key.value) for key in keys if isinstance(key, ast.Constant))
-    yield from (keyword.arg for keyword in call.keywords if keyword.arg)
+            yield key
+    for keyword in call.keywords:
+        yield ast.Constant(keyword.arg) if keyword.arg else None
 
 
 @functools.lru_cache(maxsize=4096)

@@ -18,7 +18,7 @@ import os
 import sys
 import traceback
 import types
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypedDict
 
@@ -87,6 +87,16 @@ def list_bound_names(node: ast.AST) -> Iterator[str]:
         case _:
             for child in ast.iter_child_nodes(node):
                 yield from list_bound_names(child)
+
+
+def is_library_object(value: Any, is_own: Callable[[str], bool]) -> bool:
+    """Returns whether `value` is an instance of a class of a third-party library."""
+    module_name = type(value).__module__
+    return not (
+        isinstance(value, type)
+        or is_own(module_name)
+        or module_name.partition(".")[0] in sys.stdlib_module_names
+    )
 
 
 def _add_recovery(statement: ast.stmt, class_names: tuple[str, ...] = ()) -> ast.stmt:
@@ -302,8 +312,10 @@ class _Program:
         if type(vars(sys.modules[module_name]).get(name)) is UnavailableValue:
             variable = Variable(module_name, (name,))
             with contextlib.suppress(Exception, UnavailableValueError):
-                variable.set_value(self._load_variable(variable))
-                return True
+                value = self._load_variable(variable)
+                variable.set_value(value)
+                # A library's object can be pickled as a reference to its own variable.
+                return type(value) is not UnavailableValue
         return False
 
     def _import_changed_libraries(self) -> None:
@@ -320,8 +332,9 @@ class _Program:
             variable = Variable(module_name, (name,))
             with contextlib.suppress(Exception, UnavailableValueError):
                 value = variable.get_value()
-                if type(value) is types.FunctionType and not self._is_own(
-                    value.__globals__["__name__"]
+                if is_library_object(value, self._is_own) or (
+                    type(value) is types.FunctionType
+                    and not self._is_own(value.__globals__["__name__"])
                 ):
                     pickler = ValuePickler(
                         self._is_own, self._is_script, copied_variable=variable
