@@ -14,3 +14,5 @@ Found by an independent tester (a model) of [the fix for skipped statements](ski
 - Open: A function that reads an environment variable under a name from another variable gets the worker's value. A library's procedure is skipped if its block fails before it. Both have a test that is expected to fail. Failing every such block would break `with open(path) as file:` blocks whose values a worker can restore.
 - Open: Of two `toolz.curry` definitions in an `if` statement, a worker uses the one that its own environment selects.
 - Tests: `test_any_statement_can_need_what_only_the_client_has`, `test_statement_is_not_skipped_if_another_module_uses_its_library`, `test_set_in_a_decorator_keeps_the_identity` and `test_wrapper_that_is_pickled_by_name_fails_the_job`.
+
+**Open side effect.** A top-level call of matplotlib that fails on a worker failed a job whose function does not use that library. It was seen once, and three forms with a stand-in library did not reproduce it, so it has no test. The probable cause is the union of all modules' libraries in `list_required_lines`; without it, a function in another module gets a wrong answer, which is worse.
